@@ -39,7 +39,8 @@ type world struct {
 	mu      sync.Mutex
 	line    []*api.Commit
 	dropped []string
-	largest int // batch
+	live    string // the commit of the stable release
+	largest int    // batch
 	claimed map[string]bool
 	lost    bool
 	full    bool // ObserveCommits refuses
@@ -134,6 +135,7 @@ func (w *world) GetService(_ context.Context, req *api.GetServiceRequest) (*api.
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	answer := &api.GetServiceResponse{Service: w.service, Head: w.head(), Dropped: w.dropped}
+	answer.Goal = &api.GoalView{Stable: &api.Release{Commit: w.live}}
 	for _, c := range w.line {
 		if req.GetWithBranch() {
 			answer.Branch = append(answer.Branch, c.Id)

@@ -12,7 +12,8 @@ import (
 )
 
 // A git server with replicas can answer with a tip that the branch had earlier. That looks just like a force push back to that commit,
-// and to believe it would roll older code out. So an earlier tip is believed only once it has lasted. See journal/stale-tips.md.
+// and to believe it would roll older code out. So an earlier tip is believed only once it has lasted. One that would bring back a commit
+// whose revert is live is never believed, until there is a new commit on top of it. See journal/stale-tips.md.
 
 const (
 	// rewindAfter is how long an earlier tip must last, with no builder seeing the controllers' head meanwhile.
@@ -42,24 +43,71 @@ func (d *doubt) note(known *api.GetServiceResponse, tip string, now time.Time) {
 }
 
 // A staleTip is the error of a poll whose answer is not believed yet.
-type staleTip struct{ head, tip string }
+type staleTip struct {
+	head, tip    string
+	undoesRevert bool
+}
 
 func (e staleTip) Error() string {
+	if e.undoesRevert {
+		return fmt.Sprintf("the repository shows %s in place of %s, which may bring back reverted code. A replica may be behind, so the fleet "+
+			"stays as it is. If that was a force push, push a commit on top, as from `git commit --allow-empty`", fleet.Short(e.tip), fleet.Short(e.head))
+	}
 	return fmt.Sprintf("the repository shows %s in place of %s. A replica may be behind, so that counts as a force push only after %v",
 		fleet.Short(e.tip), fleet.Short(e.head), rewindAfter)
 }
 
-// awaitRewind returns a staleTip if a tip that does not contain the controllers' head may be an earlier one, and has yet to last.
+// awaitRewind returns a staleTip if a tip that does not contain the controllers' head may be an earlier one, and is not to be believed yet.
 func (b *builder) awaitRewind(ctx context.Context, w *watcher, m *mirror, known *api.GetServiceResponse, tip string) error {
 	if !slices.Contains(known.Dropped, tip) {
 		if earlier, err := m.mayBeEarlier(ctx, w.source, known.Branch, known.Head, tip); err != nil || !earlier {
 			return err
 		}
 	}
+	if undoes, err := m.mayUndoLiveRevert(ctx, w.source, known, tip); err != nil {
+		return err
+	} else if undoes {
+		return staleTip{head: known.Head, tip: tip, undoesRevert: true}
+	}
 	if w.doubt.note(known, tip, time.Now()); w.doubt.lasted < cmp.Or(b.rewindAfter, rewindAfter) {
-		return staleTip{known.Head, tip}
+		return staleTip{head: known.Head, tip: tip}
 	}
 	return nil
+}
+
+// mayUndoLiveRevert reports whether the branch has been at a tip before, and that may have a commit which a stable release has reverted.
+func (m *mirror) mayUndoLiveRevert(ctx context.Context, src *api.Source, known *api.GetServiceResponse, tip string) (bool, error) {
+	seen := slices.Concat(known.Branch, known.Dropped)
+	if !slices.Contains(seen, tip) {
+		return false, nil
+	}
+	stable := []string{known.GetGoal().GetStable().GetCommit()}
+	for _, stage := range known.Stages {
+		stable = append(stable, stage.StableCommit)
+	}
+	for _, live := range slices.Compact(stable) {
+		if !slices.Contains(seen, live) {
+			continue // It was shipped by hand.
+		}
+		if m.obtain(ctx, src, live) != nil {
+			return true, nil // A replica that is behind lacks it, so nothing shows what would be lost.
+		}
+		lost, err := m.log(ctx, live, "^"+tip)
+		if err != nil {
+			return false, err
+		}
+		for _, c := range lost {
+			for _, reverted := range revertedIn(c.body) {
+				if !m.has(ctx, reverted) {
+					continue
+				}
+				if back, err := m.contains(ctx, tip, reverted); err != nil || back {
+					return back, err
+				}
+			}
+		}
+	}
+	return false, nil
 }
 
 // mayBeEarlier reports whether a branch may have been at a tip before it came, through some known commits, to a head.

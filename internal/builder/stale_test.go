@@ -74,6 +74,39 @@ func TestAnEarlierTipIsAForcePushOnceItHasLasted(t *testing.T) {
 	}
 }
 
+func TestAnEarlierTipNeverUndoesALiveRevert(t *testing.T) {
+	w := newRevertWorld(t)
+	warm := w.builder(Config{})
+	believes := func(b *builder, repository string) bool {
+		head, watching := w.head(), &watcher{}
+		w.pollAt(repository, b, watching)
+		watching.doubt.lasted = time.Hour
+		w.pollAt(repository, b, watching)
+		return w.head() != head
+	}
+	w.report()
+	beforeBad := w.replica()
+	bad := w.change("b.txt", "bad")
+	withBad := w.replica()
+	w.git("revert", "--no-edit", bad)
+	w.git("push", "origin", "main")
+	believes(warm, w.origin)
+	w.live = w.head()
+
+	if believes(warm, withBad) || believes(w.builder(Config{}), withBad) {
+		t.Fatal("the branch went back to the reverted commit")
+	}
+	if !believes(warm, beforeBad) {
+		t.Fatal("a force push that takes away both the commit and its revert was not believed")
+	}
+	w.git("reset", "--hard", bad)
+	w.git("commit", "--allow-empty", "-m", "it was meant")
+	w.git("push", "--force", "origin", "main")
+	if !believes(warm, w.origin) {
+		t.Error("a new commit on top was not believed")
+	}
+}
+
 func TestATipLastsOnlyWhileItIsWatchedAndNobodySeesTheHead(t *testing.T) {
 	var d doubt
 	now := time.Now()
