@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
 
 	"github.com/vishvananda/netlink"
@@ -23,8 +24,10 @@ var (
 	// otherOrigin is that of a client from elsewhere which has reached no address that could pass it on, as over IPv6.
 	otherOrigin = netip.IPv4Unspecified()
 
-	// spareSources are for when the host has no IPv4 address but loopback, or has no port left on any. No network uses this range.
+	// spareSources are for when the host has no IPv4 address but loopback, or has no port left on any.
 	spareSources = netip.MustParsePrefix("240.70.87.0/24")
+	// reserved is the range around those. The internet does not use it, but some private networks do.
+	reserved = netip.MustParsePrefix("240.0.0.0/4")
 )
 
 // originOf returns the address from which the context's client should reach the program. A health check has no client, and is local.
@@ -114,16 +117,30 @@ func remoteSources(origin netip.Addr) iter.Seq2[netip.Addr, error] {
 }
 
 // routeSpareSources makes those addresses this host's own, as the kernel does with 127.0.0.0/8. It takes root, unless it has been done.
+// All of the host's supervisors share the route, so it stays until the next boot.
 func routeSpareSources() error {
 	const loopbackIndex = 1
 	first := spareSources.Addr().AsSlice()
 	if routes, _ := netlink.RouteGet(first); len(routes) > 0 && routes[0].Type == unix.RTN_LOCAL {
 		return nil
 	}
+	routes, err := netlink.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{Table: unix.RT_TABLE_UNSPEC}, netlink.RT_FILTER_TABLE)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(routes, leadsToReserved); i >= 0 {
+		return fmt.Errorf("it has a route to %v, so other machines may have the addresses of %v", routes[i].Dst, spareSources)
+	}
 	return netlink.RouteReplace(&netlink.Route{
 		Dst:   &net.IPNet{IP: first, Mask: net.CIDRMask(spareSources.Bits(), spareSources.Addr().BitLen())},
 		Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST, LinkIndex: loopbackIndex,
 	})
+}
+
+// leadsToReserved reports whether a route shows that the host's network uses the reserved range.
+func leadsToReserved(route netlink.Route) bool {
+	to, err := netip.ParsePrefix(route.Dst.String())
+	return err == nil && reserved.Contains(to.Addr()) && to != spareSources && !route.Dst.IP.Equal(net.IPv4bcast)
 }
 
 func connectFrom(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {

@@ -135,6 +135,15 @@ type remoteClient struct{ net.Conn }
 func (remoteClient) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(203, 0, 113, 7)} }
 func (remoteClient) LocalAddr() net.Addr  { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
 
+func TestNoAddressesAreTakenFromANetworkThatUsesTheReservedRange(t *testing.T) {
+	if !inOwnNetwork(t, "241.0.0.5/32") {
+		return
+	}
+	if err := routeSpareSources(); err == nil {
+		t.Error("the host has taken addresses that its neighbours may have")
+	}
+}
+
 func TestAProgramCanHaveMoreRemoteClientsThanThereAreEphemeralPorts(t *testing.T) {
 	if !inOwnNetwork(t, "192.0.2.1/32") {
 		return
