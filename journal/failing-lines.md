@@ -28,3 +28,10 @@ The rewrite was also run over 601 shell scripts of a Debian system. It changed 8
 - Conditions, the left of `||`, background jobs, functions and `$(...)`, where a failure is often meant. Scripts that the command calls have their own rules.
 
 `grep x file | wc -l` now fails if there is no match, as it does under `pipefail`. It fails loudly, and for the parent too, so no commit is blamed.
+
+## What a review found
+
+`[ -d web ] && make && make test` went on when `make` failed, since the whole line was taken for an `if`. What follows the last test is now a block of its own, and is rewritten like any other.
+
+On a real builder, `yes | head -1` and `seq 1000000 | grep -q 5` still pass, so the sandbox does not leave SIGPIPE ignored. Functions are still left alone, and the manual now says so:
+a pipeline's trap cannot tell whether its function was called as a condition.

@@ -48,3 +48,7 @@ A healthy bad build that holds a lock on every host serves until somebody gives 
 leader's turns or its incident to hold them back, so they should be upgraded soon after the controllers.
 
 `explore` had allowed a stop after half of the deadline. It now asks for an order, or for another host's start that began after the failure and is under a minute old.
+
+## Review
+
+The rule was read, and not played again, for these: evidence from before the keeper's failure, from another stage or from an unsigned message; a keeper or a witness with data; and an order that outlasts its rollback. None leads to a stop.

@@ -21,7 +21,9 @@ would see a tag that was pushed after its commit, and would stop builds while gi
 
 A warning means that a source was missing, except for those that begin with "PromQL info:", which some versions put in the same list for a counter whose name lacks `_total`. Taking all warnings as
 missing data would have stopped those users' rollouts for good. A partial answer that is *above* the limit is missing data too, since a ratio with half its denominator can be anything.
-`if_missing: pass` still passes without data, whatever the cause: that is what it asks for.
+
+`if_missing: pass` at first passed all of these, as canaries did, since they counted as missing data. A review found that a partial answer then passed whatever it showed, and that a query with one series for each host passed for ever.
+Such answers are now *unusable*: they blame nothing, and never pass. No series and NaN, which is 0/0, are what a quiet service gives, and may still pass. So may a query that fails, as the released manual has it.
 
 A token or a tenant's header comes from a secret, under the rule that a forge's token already had: no program gets it, and the first `apply` ties it to one site. A file on the controllers was
 the other option, and would let any deployer send it to a server of their own.

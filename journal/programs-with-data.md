@@ -42,7 +42,7 @@ Reading the code showed three more ways to the same kill, none of them in the re
 - An agent that was stopped while it drained an orphaned program went on to sweep, with a context that had ended, and the sweep still killed once.
 - The seventeenth program killed the oldest at once.
 
-Still killed at once: what is left of a program whose first process has crashed, and a program that has never had the traffic when its supervisor dies.
+At first two cases were still killed at once. [The review](#what-a-review-found) found a third, and mended them.
 A shutdown waits for ten minutes, and systemd then kills what is left.
 
 ## The bound
@@ -69,3 +69,24 @@ It was inside the agent's `--data`, where everything else is a cache that somebo
 - Existing folders are not moved. A backup of the old path would quietly save only the link, and a container would find its files under another name.
 - "Beside" is wrong if `--data` is a mount point: that is the root disk, or a container's own files, which would be a new way to lose data. The host then refuses until it has `--volumes`.
 - A link that leads nowhere is an error, and not a reason to make an empty folder. The disk may only be unmounted.
+
+## What a review found
+
+Each of these was reproduced by a test that fails without its fix.
+
+| Case | Before | Now |
+|---|---|---|
+| **A container whose command is a shell, at an ordinary switch** | The shell died of the stop signal, the init exited, and the kernel killed the child as it saved. The log said "stopped", and no kill was reported. `stop_signal_to: main` lost the other processes' work in the same way. | The init of a program with data stays until the container is empty. |
+| The first process crashes | The rest were killed at once. | They are drained. The fault is reported first, so a start-first successor does not wait. |
+| The supervisor dies before the program's switch, as during a migration | It was tethered. | It is recorded from its `exec` on, and the next supervisor drains it. It gets no client, behind any front. |
+| The serving program's first process dies just as a successor adopts it | The rest were swept. | They are drained. This one was found by reading, and has no test of its own. |
+
+The container had been missed because the supervisor's tests start none. Its init could have told the supervisor of a crash, and left the rest to it. But an adopted container has no such connection, and a crash
+would then have gone unseen for as long as any helper lived. So after a crash the init signals the rest by itself, and waits for one drain at most, even if none is stated.
+
+A crashed program keeps its phase while its other processes drain. As *draining* it would have been forgotten at its end, perhaps before the agent had counted the crash.
+
+The cost: under `stop-first`, a helper that ignores the stop signal now holds up the restart after a crash, as it holds up a switch, and `status` names the host.
+
+Read, and nothing found: the bound on draining programs, the order that ends an overdue wait, and volumes after `--data` has been emptied or the package purged.
+Left: if no supervisor can be started at all, the agent's own drain signals every process, whatever `stop_signal_to` says.

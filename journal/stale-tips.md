@@ -42,3 +42,14 @@ If every builder reads a replica that is over 30 s behind, the fleet still goes 
 The 30 s is a judgement: no real forge was measured.
 
 The first guess was that only ancestors of the head matter. After a real force push, a replica that is behind shows the *dropped* commit, which is no ancestor. Hence `dropped` in `GetService`.
+
+## What a review found
+
+The worst of what was left needs no timer. An earlier tip is now **never** believed if it has a commit that a stable release has reverted, or if the builder cannot get the stable commit and so cannot tell.
+`status` says so, and a new commit on top, even an empty one, is believed at once. On a real fleet the repository was swapped for 45 s with a copy from before a live revert. Both hosts kept the revert, and the next commit shipped.
+
+The wider rule is one condition less: never believe an earlier tip that lacks *any* live commit. It is the only one under which no replica can take the fleet back. It was not taken, because a real force push would then leave the hosts on code that
+somebody has removed, perhaps in a hurry. That was once reported as a bug, and two checks from outside hold Fleetwave to the opposite: `git-history` and `force-push-with-publish`. A lagging replica's harm ends by itself, and that one would not.
+It is a choice between promises, and taking it means replacing those checks.
+
+So a replica that every builder reads, and that is over 30 s behind, still takes back commits that are no reverts, fixes among them. And after a real force push back, such a replica shows the dropped commit as a new one.

@@ -31,3 +31,17 @@ A busy service may always have a program that drains, and would never have hande
 
 Four hosts were upgraded under about 70 requests a second each, with `drain: 5s`. Two had supervisors of 6f79f99f, and one of each pair had a client that stayed.
 All four supervisors were replaced, 5 to 7 minutes after the upgrade, and the programs kept their process ids. None of 115,660 requests failed, and the slowest took 0.13 s.
+
+## What a review found
+
+The drain ended as soon as the clients *of its first moment* had left, which under ordinary traffic is at once. A request that had begun since then had only 3 s, even with `drain: 1h`.
+The run above had no long requests, and so did not show it. A test with one slow upload did.
+
+A pause that finds a request under way is now given up. The supervisor serves again, waits for its present clients, and makes another attempt. The gaps double from 3 s, so that pauses stay rare. Nothing is closed before one drain has passed.
+
+A service that *always* has a request of over 3 s under way still loses some at the end. Two fixes are left to try:
+
+| Option | Why not yet |
+|---|---|
+| Make the last pause half a drain long | No request would be cut. But one new stream would hold all new clients for 15 s by default, and for minutes with a long drain. |
+| Let the waiting successor pass new clients to the serving program, while the old supervisor stays in charge for one more drain | No pause and no cut, and a switch meanwhile could simply end the wait. It needs a proxy that runs without a supervisor's state, and a successor that says it can do this. It is the one to build. |

@@ -48,3 +48,11 @@ Trust in the host's own address or network is still open to every client.
 
 Without root or Linux 5.14 it went through the `tcp` front, and hid the clients' addresses ([W18](bugs/W18-inherit-accepts-after-rollback.md)). Such a host now refuses the start. A change of `listen` between one address and all
 of them held or reset clients ([X144](bugs/X144-a-narrower-candidate-holds-clients.md), [X111](bugs/X111-a-wider-address-resets-connecting-clients.md)), since the kernel moves clients only between sockets of the very same address. `apply` refuses it.
+
+## What a review found
+
+The comment said that no network uses 240.70.87.0/24. The internet does not, but some private networks use 240.0.0.0/4, and a local route would cut the host off from those neighbours. A host with any route or address
+within that range now adds none, and the client waits. A network that is reached only by the default route cannot be seen. The route is not removed, since all of a host's supervisors share it and connections use it. It goes at a reboot, and
+the kernel drops packets from outside that claim a local source.
+
+Redirects were read for loops, other ports, other schemes and a missing `Location`. None passes. A redirect that needs a cookie fails a candidate, with its message.

@@ -53,3 +53,8 @@ The scenario `very-far-host` of `check/fleet` plays that. In one run the host wa
 
 The cost: for 11 s after such a permit, in place of 5 s, that release cannot be withdrawn and no wave can open. A stolen host can keep that up for as long as a rollback is unfinished. A term that has lost entries waits as long once,
 for a service that has had a rollback.
+
+## The second fix, reviewed
+
+It was read for a long permit that outlives a withdrawal, and none was found. A host takes a permit's life from the signed grant, and not from its ask. The leader records the longest life in a batch for the whole scope. A shorter permit that is
+granted during the wait moves the expiry if it has to. A new leader waits only for a service with a recall, and recalls go only with the service or with all of its releases.
