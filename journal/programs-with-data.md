@@ -89,4 +89,4 @@ A crashed program keeps its phase while its other processes drain. As *draining*
 The cost: under `stop-first`, a helper that ignores the stop signal now holds up the restart after a crash, as it holds up a switch, and `status` names the host.
 
 Read, and nothing found: the bound on draining programs, the order that ends an overdue wait, and volumes after `--data` has been emptied or the package purged.
-Left: if no supervisor can be started at all, the agent's own drain signals every process, whatever `stop_signal_to` says.
+The drain of a program that has no supervisor signalled every process, whatever `stop_signal_to` said. It now obeys that.

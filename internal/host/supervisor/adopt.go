@@ -296,7 +296,10 @@ func (r *programRecord) drain(ctx context.Context) (exited bool) {
 	if !r.Container.Alive() && !fleet.KeepsData(run) {
 		return true
 	}
-	if !status.Signalled {
+	othersWait := run.GetSignalMainFirst() && r.Container.Alive()
+	if !status.Signalled && othersWait {
+		signalMain(r.Container.PID, run, r.StopSignal)
+	} else if !status.Signalled {
 		contain.Signal(container, r.StopSignal)
 	}
 	if fleet.MayKill(run) {
@@ -305,6 +308,10 @@ func (r *programRecord) drain(ctx context.Context) (exited bool) {
 		defer cancel()
 	}
 	for !contain.IsEmpty(container) {
+		if othersWait && !r.Container.Alive() {
+			othersWait = false
+			contain.Signal(container, r.StopSignal)
+		}
 		if !wait.Sleep(ctx, emptyPoll) {
 			return false
 		}

@@ -72,10 +72,9 @@ func (s *supervisor) drain(p *program) {
 // signalToStop sends the stop signal to all of the program's processes or, with stop_signal_to: main, to the command's own. The others then get
 // it when that one has exited. No signal is repeated, since many programs take a second one as an order to exit without saving.
 func (s *supervisor) signalToStop(ctx context.Context, p *program, alreadySent bool) {
-	if main := p.mainProcess(); main != 0 && p.run.GetSignalMainFirst() {
+	if p.run.GetSignalMainFirst() && p.process.exited.Err() == nil {
 		if !alreadySent {
-			p.warnInit()
-			_ = syscall.Kill(main, p.stopSignal())
+			signalMain(p.process.pid, p.run, p.stopSignal())
 		}
 		go func() {
 			if wait.For(p.grace, p.process.exited.Done()) {
@@ -93,18 +92,17 @@ func (s *supervisor) signalToStop(ctx context.Context, p *program, alreadySent b
 	})
 }
 
-// mainProcess returns the process that runs the program's command, or zero if that has exited.
-func (p *program) mainProcess() int {
-	if p.process.exited.Err() != nil {
-		return 0
+// signalMain signals only the process that runs a program's command, given the program's first one. A container's init is told too, which
+// passes nothing on while the command runs.
+func signalMain(first int, run *api.Run, signal syscall.Signal) {
+	if run.GetRuntime() != api.Run_RUNTIME_CONTAINER {
+		_ = syscall.Kill(first, signal)
+	} else if init := contain.EldestChild(first); init != 0 {
+		_ = syscall.Kill(init, signal)
+		if main := contain.EldestChild(init); main != 0 {
+			_ = syscall.Kill(main, signal)
+		}
 	}
-	if !p.inContainer() {
-		return p.process.pid
-	}
-	if init := contain.EldestChild(p.process.pid); init != 0 {
-		return contain.EldestChild(init)
-	}
-	return 0
 }
 
 // drainingPrograms returns the programs that have been told to stop, oldest first. The caller holds mu.

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 )
 
 // The kernel kills all of a container when its init exits. The command is often a shell, which dies of the stop signal while its child
@@ -41,15 +39,5 @@ func (l *leftovers) await(stopped <-chan os.Signal) {
 			return
 		case <-time.After(emptyPoll):
 		}
-	}
-}
-
-// warnInit tells a container's init that its command is being stopped, when only that gets the signal.
-func (p *program) warnInit() {
-	if !p.inContainer() {
-		return
-	}
-	if init := contain.EldestChild(p.process.pid); init != 0 {
-		_ = syscall.Kill(init, p.stopSignal())
 	}
 }

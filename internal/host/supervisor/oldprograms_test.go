@@ -175,6 +175,24 @@ func TestNoProgramWithDataIsKilledToMakeRoom(t *testing.T) {
 	r.serve(savesOnRequest)
 }
 
+func TestTheStopSignalGoesToTheMainProcessFirstAlsoWithoutASupervisor(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_NONE)
+	r.run.SignalMainFirst, r.run.DrainMs = true, time.Hour.Milliseconds()
+	r.serve([]string{"sh", "-c", `sleep 300 & trap 'touch ../stopping' TERM
+		sh -c 'echo running; until [ -e go ]; do sleep 0.01; done; touch ../finished' & job=$!
+		wait $job; wait $job`})
+	r.awaitLog("running")
+	r.disconnect()
+	r.killSupervisor()
+	stopped := make(chan error, 1)
+	go func() { stopped <- Stop(t.Context(), r.dir) }()
+	supervisortest.Eventually(t, "it is signalled", func() bool { return isFile(filepath.Join(r.build, "../stopping")) })
+	r.touch("go")
+	if err := <-stopped; err != nil || !isFile(filepath.Join(r.build, "../finished")) {
+		t.Errorf("its job did not finish, or the drain failed with %v", err)
+	}
+}
+
 func TestTheStopSignalCanGoToTheMainProcessFirst(t *testing.T) {
 	eachRuntime(t, api.Run_FRONT_NONE, func(r *rig) {
 		r.run.SignalMainFirst, r.run.DrainMs = true, time.Hour.Milliseconds()
