@@ -49,7 +49,7 @@ func runScript(t *testing.T, script, program string, env ...string) string {
 
 func TestTheGuideWordForWord(t *testing.T) {
 	t.Parallel()
-	devtest.Need(t, "/usr/sbin/nginx", "wrk", "curl")
+	devtest.Need(t, "/usr/sbin/nginx", "wrk", "curl", "git")
 	program := devtest.Build(t, "fleetwave", t.TempDir())
 	address := supervisortest.Address()
 	output := runScript(t, commandsOf(t, "../docs/GUIDE.md"), program, "NET="+address[:strings.LastIndex(address, ".")])

@@ -33,7 +33,7 @@ func serviceFields(s *api.Service) fields {
 
 func sourceFields(s *api.Source) fields {
 	return fields{
-		// Anything that git on the builders can fetch. A relative path starts at the file's folder.
+		// Anything that git on the builders can fetch. A path that begins with `./` or `../` starts at the file's folder.
 		"repository": text(&s.Repository),
 		// Every commit on its first-parent line ships. Default: `main`.
 		"branch": text(&s.Branch),
