@@ -4336,8 +4336,10 @@ type OrderReceipt struct {
 	RejectionKind uint32                 `protobuf:"varint,4,opt,name=rejection_kind,json=rejectionKind,proto3" json:"rejection_kind,omitempty"`
 	Rejection     string                 `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// What the order was, in a few words and as a digest of what it asked for.
-	Order         string `protobuf:"bytes,6,opt,name=order,proto3" json:"order,omitempty"`
-	Digest        []byte `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
+	Order  string `protobuf:"bytes,6,opt,name=order,proto3" json:"order,omitempty"`
+	Digest []byte `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The version that the order gave a secret.
+	SecretVersion uint32 `protobuf:"varint,700,opt,name=secret_version,json=secretVersion,proto3" json:"secret_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4419,6 +4421,13 @@ func (x *OrderReceipt) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *OrderReceipt) GetSecretVersion() uint32 {
+	if x != nil {
+		return x.SecretVersion
+	}
+	return 0
 }
 
 // What the controllers know of nodes' keys, beyond the member list.
@@ -5284,7 +5293,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05stage\x18\v \x01(\rR\x05stage\x12 \n" +
 	"\tconvicted\x18d \x01(\tB\x02\x18\x01R\tconvicted\x12\x1f\n" +
 	"\tproved_by\x18e \x03(\tB\x02\x18\x01R\bprovedBy\x12\x1d\n" +
-	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\xbd\x01\n" +
+	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\xe5\x01\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -5292,7 +5301,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0erejection_kind\x18\x04 \x01(\rR\rrejectionKind\x12\x1c\n" +
 	"\trejection\x18\x05 \x01(\tR\trejection\x12\x14\n" +
 	"\x05order\x18\x06 \x01(\tR\x05order\x12\x16\n" +
-	"\x06digest\x18\a \x01(\fR\x06digest\"\xa1\x01\n" +
+	"\x06digest\x18\a \x01(\fR\x06digest\x12&\n" +
+	"\x0esecret_version\x18\xbc\x05 \x01(\rR\rsecretVersion\"\xa1\x01\n" +
 	"\n" +
 	"KeyRecords\x12\x1f\n" +
 	"\vlast_serial\x18\x01 \x01(\x04R\n" +

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -26,7 +27,7 @@ func (c control) Keep(ctx context.Context, req *api.KeepRequest) (*api.GetServic
 		}
 		req.LastGoal = nil // A repeat of the order may bring a newer one.
 	}
-	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.GetServiceResponse, uint64, error) {
+	return orderThenRead(ctx, cmd, func(t *term, _ state.Result) (*api.GetServiceResponse, uint64, error) {
 		svc, err := t.state.Service(req.Service)
 		if err != nil {
 			return &api.GetServiceResponse{Goal: &api.GoalView{Service: req.Service, Deleted: true}}, 0, nil

@@ -29,20 +29,24 @@ func done(ctx context.Context, cmd *api.Command) (*api.Done, error) {
 	return &api.Done{}, nil
 }
 
-// orderThenRead carries out an order, and then calls look to build the answer from the state after it.
+// orderThenRead carries out an order, and then calls look to build the answer from its result and the state, which later orders may have changed.
 func orderThenRead[T any](
-	ctx context.Context, cmd *api.Command, look func(t *term, rollout string) (*T, uint64, error),
+	ctx context.Context, cmd *api.Command, look func(t *term, result state.Result) (*T, uint64, error),
 ) (*T, error) {
 	result, err := termOf(ctx).order(ctx, cmd)
 	if err != nil {
 		return nil, err
 	}
-	answer, err := readUnconfirmed(ctx, func(t *term) (*T, uint64, error) { return look(t, result.Rollout) })
+	answer, err := readUnconfirmed(ctx, func(t *term) (*T, uint64, error) { return look(t, result) })
 	if failed, ok := err.(*connect.Error); ok {
 		// The order has been carried out, so this must not be reported as a refusal.
 		return nil, connect.NewError(failed.Code(), failed.Unwrap())
 	}
 	return answer, err
+}
+
+func readItsRollout(t *term, result state.Result) (*api.Rollout, uint64, error) {
+	return readRollout(t, result.Rollout)
 }
 
 func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (*api.ApplyServiceResponse, error) {
@@ -58,7 +62,7 @@ func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (
 	if req.Retry {
 		cmd.Retry, cmd.LiftBars = true, answer.BarredBuilds
 	}
-	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.ApplyServiceResponse, uint64, error) {
+	return orderThenRead(ctx, cmd, func(t *term, _ state.Result) (*api.ApplyServiceResponse, uint64, error) {
 		svc, err := t.state.Service(spec.Name)
 		if err != nil {
 			return nil, 0, err
@@ -130,7 +134,7 @@ func (c control) RegisterBuild(ctx context.Context, req *api.RegisterBuildReques
 	}
 	req.Proof = nil // The log has no use for it.
 	cmd := &api.Command{Service: req.Service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}
-	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.RegisterBuildResponse, uint64, error) {
+	return orderThenRead(ctx, cmd, func(t *term, _ state.Result) (*api.RegisterBuildResponse, uint64, error) {
 		svc, err := t.state.Service(req.Service)
 		if err != nil {
 			return nil, 0, err
@@ -144,12 +148,12 @@ func (c control) RegisterBuild(ctx context.Context, req *api.RegisterBuildReques
 
 func (control) StartRollout(ctx context.Context, req *api.StartRolloutRequest) (*api.Rollout, error) {
 	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_StartRollout{StartRollout: req}}
-	return orderThenRead(ctx, cmd, readRollout)
+	return orderThenRead(ctx, cmd, readItsRollout)
 }
 
 func (control) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Rollout, error) {
 	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Rollback{Rollback: req}}
-	return orderThenRead(ctx, cmd, readRollout)
+	return orderThenRead(ctx, cmd, readItsRollout)
 }
 
 func (control) LiftBar(ctx context.Context, req *api.LiftBarRequest) (*api.Done, error) {
@@ -163,17 +167,17 @@ func (c control) Steer(ctx context.Context, req *api.SteerRequest) (*api.Rollout
 	}
 	req.Rollout = r.Id
 	cmd := &api.Command{Key: req.Key, Service: r.Service, Kind: &api.Command_Steer{Steer: req}}
-	return orderThenRead(ctx, cmd, readRollout)
+	return orderThenRead(ctx, cmd, readItsRollout)
 }
 
 func (control) Approve(ctx context.Context, req *api.ApproveRequest) (*api.Rollout, error) {
 	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Approve{Approve: req}}
-	return orderThenRead(ctx, cmd, readRollout)
+	return orderThenRead(ctx, cmd, readItsRollout)
 }
 
 func (control) ChangeNode(ctx context.Context, req *api.ChangeNodeRequest) (*api.Node, error) {
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_ChangeNode{ChangeNode: req}}
-	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.Node, uint64, error) {
+	return orderThenRead(ctx, cmd, func(t *term, _ state.Result) (*api.Node, uint64, error) {
 		return t.state.Node(req.Name), t.state.DecidedIndex(), nil
 	})
 }
@@ -199,7 +203,7 @@ func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (
 		TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
 	}
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_CreateToken{CreateToken: record}}
-	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.CreateTokenResponse, uint64, error) {
+	return orderThenRead(ctx, cmd, func(t *term, _ state.Result) (*api.CreateTokenResponse, uint64, error) {
 		created, err := t.state.Token(record.Hash)
 		return &api.CreateTokenResponse{
 			Token: token.String(), ExpiresUnixMs: created.GetCreated().GetWallUnixMs() + created.GetTtlMs(),

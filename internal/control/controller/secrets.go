@@ -17,6 +17,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -32,8 +33,10 @@ func (c control) SetSecret(ctx context.Context, req *api.SetSecretRequest) (*api
 	}
 	c.Identity.Authority().EncryptSecret(secret, req.Value)
 	cmd := &api.Command{Key: req.Key, RollOut: req.RollOut, Kind: &api.Command_SetSecret{SetSecret: secret}}
-	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.SetSecretResponse, uint64, error) {
-		answer := &api.SetSecretResponse{Version: fleet.NewestSecret(t.state.Secrets(), req.Service, req.Name).GetVersion()}
+	return orderThenRead(ctx, cmd, func(t *term, result state.Result) (*api.SetSecretResponse, uint64, error) {
+		// A receipt that 0.2.0 has stored has no version.
+		newest := fleet.NewestSecret(t.state.Secrets(), req.Service, req.Name)
+		answer := &api.SetSecretResponse{Version: cmp.Or(result.SecretVersion, newest.GetVersion())}
 		named := func(ref *api.SecretRef) bool { return ref.Name == req.Name }
 		if svc, err := t.state.Service(req.Service); err == nil && slices.ContainsFunc(fleet.SecretRefs(svc.Spec.Run), named) {
 			answer.PendingSettings = svc.PendingSettings()

@@ -38,7 +38,7 @@ func (s *State) Answered(cmd *api.Command) (Result, bool) {
 		err := reject(RejectionKind(r.RejectionKind), "%s (this key's first answer: a new try needs a new key)", r.Rejection)
 		return Result{Err: err}, true
 	}
-	return Result{Rollout: r.Rollout}, true
+	return Result{Rollout: r.Rollout, SecretVersion: r.SecretVersion}, true
 }
 
 // newReceipt begins an order's receipt, before the order is carried out. It returns nil if the order has no key.
@@ -60,7 +60,7 @@ func (s *State) keepReceipt(r *api.OrderReceipt, result Result) {
 	if r == nil {
 		return
 	}
-	r.Rollout = result.Rollout
+	r.Rollout, r.SecretVersion = result.Rollout, result.SecretVersion
 	if rejection, ok := result.Err.(*Rejection); ok {
 		r.RejectionKind, r.Rejection = uint32(rejection.Kind), rejection.Message
 	}

@@ -68,3 +68,15 @@ func TestAnApplyWithRetryIsNoRepeatOfOneWithout(t *testing.T) {
 	again.Retry = true
 	rejected(l, again, "belongs to a different order")
 }
+
+func TestARepeatIsToldTheVersionThatItsOrderGaveASecret(t *testing.T) {
+	l := New(t, 1, nil)
+	set := func(key string) uint32 {
+		cmd := setSecret("main", key)
+		cmd.Key = key
+		return l.Must(cmd).SecretVersion
+	}
+	if first, second, repeat := set("a"), set("b"), set("a"); first != 1 || second != 2 || repeat != 1 {
+		t.Errorf("two orders were told the versions %d and %d, and the first one's repeat %d", first, second, repeat)
+	}
+}

@@ -73,6 +73,8 @@ type Result struct {
 	Err error
 	// Rollout is the id of the rollout that the command started, steered or undid.
 	Rollout string
+	// SecretVersion is the version that the command gave a secret.
+	SecretVersion uint32
 	// Enrolled has an entry for each enrolment in the command.
 	Enrolled []Enrolled
 }
@@ -198,7 +200,9 @@ func (s *State) carryOut(cmd *api.Command) Result {
 	case *api.Command_RetireKeys:
 		err = s.retireKeys(cmd.By, kind.RetireKeys)
 	case *api.Command_SetSecret:
-		err = s.setSecret(cmd, kind.SetSecret)
+		if err = s.setSecret(cmd, kind.SetSecret); err == nil {
+			return Result{SecretVersion: fleet.NewestSecret(s.data.Secrets, kind.SetSecret.Service, kind.SetSecret.Name).GetVersion()}
+		}
 	case *api.Command_DeleteSecret:
 		err = s.deleteSecret(cmd.By, kind.DeleteSecret)
 	case *api.Command_ExtendPermits:
