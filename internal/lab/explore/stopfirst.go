@@ -53,8 +53,9 @@ func (c *checker) mayStopUnhealthy(h *host, old *world.Program, known *api.Goal)
 	return start.successorFailedAt != 0 && (!good || c.w.now()-start.failedAt >= patience)
 }
 
-// mayStopHealthy reports whether P3 lets a host stop a healthy program for another release. The program must have been rolled back. And
-// either an operator has ordered the stop, or a start has failed beside it, and another host has since started that release, a moment ago.
+// mayStopHealthy reports whether P3 lets a host stop a healthy program for another release. The program must have been rolled back, a
+// start must have failed beside it, and another host of its stage must since have started that release, a moment ago. No operator here
+// orders `rollback --stop-first`, so a goal that claims such an order excuses nothing.
 func (c *checker) mayStopHealthy(h *host, old *world.Program, next *api.Release, known *api.Goal) bool {
 	isOld := func(r *api.Release) bool { return r.GetId() == old.Release.Id }
 	succeeded := slices.ContainsFunc(c.successes, func(s success) bool { return s.rollout == old.Release.Rollout })
@@ -62,15 +63,17 @@ func (c *checker) mayStopHealthy(h *host, old *world.Program, next *api.Release,
 		return r.id == old.Release.Rollout && r.withdrawnIn != 0 && r.withdrawnIn <= known.GetEpoch()
 	})
 	rolledBack := !slices.ContainsFunc(allowed(known, h), isOld) && (!succeeded || withdrawn)
-	ordered := old.Release.Sequence <= known.GetStopFirstThrough()
-	return rolledBack && (ordered || c.hasJustStartedElsewhere(h, next, c.attempts[old].successorFailedAt))
+	return rolledBack && c.hasJustStartedElsewhere(h, next, c.attempts[old].successorFailedAt)
 }
 
 func (c *checker) hasJustStartedElsewhere(h *host, r *api.Release, after time.Duration) bool {
 	const just = time.Minute
+	isNeighbour := func(name string) bool {
+		return slices.ContainsFunc(c.w.hosts, func(other *host) bool { return other != h && other.Name == name && other.stage() == h.stage() })
+	}
 	for p, start := range c.attempts {
 		fresh := after != 0 && start.began > after && start.readyAt != 0 && c.w.now()-start.readyAt < just
-		if fresh && p.Release.Id == r.Id && start.where != h.Name {
+		if fresh && p.Release.Id == r.Id && isNeighbour(start.where) {
 			return true
 		}
 	}
