@@ -174,10 +174,10 @@ def change_version(f, upgrade_controllers):
         f.push()
         f.need("P9", until(lambda: f.where(commit)[0] == stage, 150), f"the commit {version} should be {stage}, and is {f.where(commit)}")
 
-    def install(name):
-        f.kill(name, how=signal.SIGTERM)
-        f.installed[name] = new
-        f.start(name)
+    def install(*names):
+        f.kill(*names, how=signal.SIGTERM)
+        f.installed |= dict.fromkeys(names, new)
+        f.start(*names)
 
     def side_programs():
         return {h: [pid for pid in f.processes(h, "program") if "FLEETWAVE_SERVICE=side" in read(f"/proc/{pid}/environ")] for h in f.hosts}
@@ -245,15 +245,14 @@ def change_version(f, upgrade_controllers):
 
 @scenario(240, builders=1, previous=True)
 def new_version(f):
-    """The runbook's upgrade from the previous version, with rollouts in progress. At the end that version's backup is restored."""
-    def leader_last(install):
-        left = list(f.controllers)
-        while left:
-            name = min(left, key=f.the_leader().__eq__)
-            install(name), left.remove(name), f.rejoined(name)
-            time.sleep(4)  # So that a newer controller follows an older leader through some decisions.
+    """The manual's upgrade from the previous version, with rollouts in progress. At the end that version's backup is restored."""
+    def together(install):
+        with f.outage():
+            install(*f.controllers)
+        for c in f.controllers:
+            f.rejoined(c)
 
-    backed_up, stable = change_version(f, leader_last)
+    backed_up, stable = change_version(f, together)
     lose_every_log(f, backed_up, "previous.backup")
     view(f, "after the previous version's backup was restored")
     f.due("D74", stable, promised(10), "after the previous version's backup was restored")
@@ -262,25 +261,22 @@ def new_version(f):
 
 
 @scenario(240, builders=1, previous=True)
-def new_version_leads_early(f):
-    """The same, but the leader fails when only one controller is new, and that one is elected."""
-    def new_one_leads(install):
+def new_version_one_by_one(f):
+    """The same, but the operator upgrades one controller after another, against the manual, and gives orders in between.
+    The fleet may stand still meanwhile. It must lose no order that it confirms, and the controllers must agree afterwards."""
+    def one_by_one(install):
         leader = f.the_leader()
-        first, second = [c for c in f.controllers if c != leader]
-        install(first), f.rejoined(first)
-        f.may_exit |= {leader, second}  # They must stop rather than disagree.
+        f.may_exit |= set(f.controllers)  # They must stop rather than disagree.
         with f.outage():
-            with f.cut(second):
-                f.order("Freeze", at=leader, service="filler")
-                f.kill(leader)
-            until(lambda: f.ask("Describe", at=first).get("isLeader"), 20)
-            f.start(leader), time.sleep(5)
-            install(second), time.sleep(3), install(leader)
+            for name in sorted(f.controllers, key=leader.__eq__):
+                install(name), time.sleep(4)
+                for c in f.controllers:
+                    f.order("Freeze", at=c, patience=1, service="filler")
         for c in f.controllers:
             f.rejoined(c)
         f.may_exit.clear()
 
-    change_version(f, new_one_leads)
+    change_version(f, one_by_one)
 
 
 @scenario(30, hosts=4)

@@ -8,13 +8,14 @@ from scenarios import gone, only_on_canaries, scenario, stream
 
 
 def upgrade(f):
-    """Installs the new version on one machine after another, in the runbook's order, and last of all for the command line."""
-    leader = f.leader()
+    """Installs the new version in the manual's order: on all controllers together, and then on one machine after another."""
     f.binary = os.path.dirname(f.binary) + "/fleetwave"
-    for name in sorted(f.controllers, key=leader.__eq__) + f.stores + f.relays + f.builders + f.hosts:
-        f.fault("upgrade", name)
-        f.procs[name].terminate(), f.procs[name].wait(), f.start(name)
-        if name in f.controllers:
+    for names in [f.controllers] + [[name] for name in f.stores + f.relays + f.builders + f.hosts]:
+        f.fault("upgrade", *names)
+        for name in names:
+            f.procs[name].terminate(), f.procs[name].wait()
+        f.start(*names)
+        for name in set(names) & set(f.controllers):
             need(until(lambda: (d := f.ask("Describe", at=name)).get("leader") and not d.get("waitingBecause"), 90), f"{name} does not come back")
         time.sleep(0.3)
 
