@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -177,6 +178,25 @@ func TestTheMigrationCanBeKilledAtAnyPoint(t *testing.T) {
 		data := copyOf()
 		devtest.Run(t, "sh", "-ec", `"$0" "$1"; cd "$1"; `+back, tool, data)
 		finish(data, "as by "+back)
+	}
+}
+
+// The limit on a file's size stands in for a full disk. The earlier version may have to run on it again.
+func TestAMigrationThatRunsOutOfRoomGivesItBack(t *testing.T) {
+	tool := buildTool(t)
+	_, controllers := unpack(t, fixtures()[len(fixtures())-1])
+	data := controllers[0]
+	before := readLog(data + "/raft")
+	limit := fmt.Sprint("--fsize=", must(os.Stat(data+"/raft/log.db")).Size())
+	output, err := exec.Command("prlimit", limit, tool, data).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "raft.new") {
+		t.Errorf("it says %s (%v)", output, err)
+	}
+	if left := devtest.Run(t, "ls", data); left != "format-2\nraft\n" {
+		t.Errorf("it leaves %q", left)
+	}
+	if devtest.Run(t, tool, data); len(readLog(data+"/raft").entries) != len(before.entries) {
+		t.Error("with more room, it loses entries")
 	}
 }
 

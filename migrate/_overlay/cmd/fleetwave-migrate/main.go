@@ -65,7 +65,7 @@ func migrate(dir string) error {
 	if err := os.RemoveAll(coming); err != nil {
 		return err
 	}
-	return consensus.Translate(live, coming, controller.NewTranslator(), slog.Default(), func() error {
+	err = consensus.Translate(live, coming, controller.NewTranslator(), slog.Default(), func() error {
 		if err := atomicfile.SyncDir("."); err != nil {
 			return err
 		}
@@ -74,6 +74,10 @@ func migrate(dir string) error {
 		}
 		return swap()
 	})
+	if err != nil && !exists(newMark) { // The disk may be full, and the earlier version may have to run on it again.
+		return errors.Join(err, os.RemoveAll(coming))
+	}
+	return err
 }
 
 // swap takes the steps that are left once the new log is whole.
