@@ -51,6 +51,8 @@ type checker struct {
 	// accused has the bars and the culprits that stood at the last entry of the log.
 	accused map[string]bool
 	changes map[string]change // by mark
+	// newestSecret is the mark of the version that the first stage had, or was getting, at the last entry of the log.
+	newestSecret string
 	// borrowed has the counted hosts that have stood in for canaries.
 	borrowed map[uint32]bool
 	// incidents has the kinds of incident that were going on at the last entry of the log.
@@ -150,6 +152,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 		return
 	}
 	c.noteChange(cmd)
+	c.checkSecretRollback(cmd)
 	if r := svc.Running(); r != nil && !slices.ContainsFunc(c.rollouts, func(seen *watched) bool { return seen.id == r.Id }) {
 		c.watching(r.Id)
 		w.note("rollout %s is of build %s from %q, with %v", r.Id, fleet.Short(r.Release.Build), r.Release.Commit, marksOf(r.Release.Run))

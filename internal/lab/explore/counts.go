@@ -28,6 +28,7 @@ const (
 	IncidentsDeclared = "incidents declared"
 	StageEntries      = "entries to later stages"
 	LateVerdicts      = "verdicts in later stages"
+	SecretRollbacks   = "rollbacks of a secret"
 	SettingsChanges   = "changes of settings or secrets"
 	BarsLifted        = "bars lifted"
 	Merges            = "merge commits"

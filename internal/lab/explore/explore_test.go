@@ -40,6 +40,21 @@ func TestNoSeedBreaksAPromise(t *testing.T) {
 	}
 }
 
+func TestOperatorsGoBackToNamedReleasesAndSecrets(t *testing.T) {
+	t.Parallel()
+	total := Counts{}
+	for seed := range uint64(8) {
+		report := Run(seed, Mix{GoingBack: true, Settings: true}, nil)
+		for _, violation := range report.Violations {
+			t.Errorf("%s; replay with `fleetwave-lab explore --with going-back,settings --seed %d`", violation, seed)
+		}
+		total.Add(report.Counts)
+	}
+	if total[SecretRollbacks] == 0 || total[Withdrawals] == 0 {
+		t.Errorf("the seeds had only %v", total)
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {

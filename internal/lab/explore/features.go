@@ -23,10 +23,13 @@ const (
 	Settings Feature = "settings"
 	// UntidyGit has people revert by hand, merge side branches, and force-push.
 	UntidyGit Feature = "untidy-git"
+	// GoingBack has operators name a release to go back to and, with Settings, roll the secret back. No seed draws it, since
+	// that would change what every recorded seed plays. See journal/going-back.md.
+	GoingBack Feature = "going-back"
 )
 
 // Features lists them all. A seed draws each by itself, so any range of seeds mixes them in every way.
-var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit}
+var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack}
 
 // A Mix overrides a seed's draw of some features. The zero Mix overrides none.
 type Mix map[Feature]bool
@@ -56,7 +59,7 @@ func (m Mix) String() string {
 
 func (w *run) drawFeatures(mix Mix) {
 	for _, f := range Features {
-		w.has[f] = w.chance(0.5)
+		w.has[f] = f != GoingBack && w.chance(0.5)
 		if chosen, ok := mix[f]; ok {
 			w.has[f] = chosen
 		}

@@ -141,6 +141,12 @@ func (p *people) rollBack() {
 	p.order(&api.Command{Kind: &api.Command_Rollback{Rollback: order}})
 }
 
+func (p *people) rollBackTo() {
+	if earlier := p.service().EarlierReleases(); len(earlier) > 0 {
+		p.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{To: pick(p.run, earlier).Rollout}}})
+	}
+}
+
 func (p *people) steer() {
 	action := pick(p.run, []api.SteerRequest_Action{
 		api.SteerRequest_ACTION_PAUSE, api.SteerRequest_ACTION_PROMOTE, api.SteerRequest_ACTION_ABORT,
@@ -173,6 +179,13 @@ func (p *people) keepActing() {
 		add(2, p.changeSettings)
 		add(2, p.changeSecret)
 		add(1, p.liftBar)
+	}
+	if p.has[GoingBack] {
+		add(3, p.rollBackTo)
+	}
+	if p.has[GoingBack] && p.has[Settings] {
+		add(2, p.changeSecret)
+		add(3, p.rollBackSecret)
 	}
 	if p.has[StopFirst] {
 		add(6, p.changeReplace)

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // Each service file that people apply, and each version of the secret, has a mark of its own. No program can start with one whose
@@ -66,6 +67,10 @@ func (p *people) setSecret(bad bool) {
 	p.order(secretOrder(p.newMark(bad)))
 }
 
+func (p *people) rollBackSecret() {
+	p.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Secret: secretName}}})
+}
+
 // repairSettings makes again the changes that are bad, or that Fleetwave had a reason to leave out. The others must arrive by
 // themselves.
 func (p *people) repairSettings() {
@@ -85,6 +90,8 @@ type change struct {
 	// undone says that a rollout which brought it to some hosts was undone, and rejected that it was the only change in a rollout
 	// that has been shown to have failed.
 	undone, rejected bool
+	// returnedTo says that an operator has rolled the secret back to this version.
+	returnedTo bool
 }
 
 // noteChange follows the commit of an order that may change the settings.
@@ -94,6 +101,27 @@ func (c *checker) noteChange(cmd *api.Command) {
 	} else if secret := cmd.GetSetSecret(); secret != nil {
 		c.noteMark(secret.Id, change{})
 	}
+}
+
+// checkSecretRollback follows each command that is carried out. After a rollback of the secret, no host may be given its newest version.
+func (c *checker) checkSecretRollback(cmd *api.Command) {
+	svc, takenBack := c.w.service(), c.newestSecret
+	c.newestSecret = marksOf(svc.Stable().GetRun())[1]
+	if r := svc.Running(); r != nil && r.StageIndex == 0 {
+		c.newestSecret = marksOf(r.Release.Run)[1]
+	}
+	if cmd.GetRollback().GetSecret() == "" || svc.ChangedIndex != c.w.Log.Truth.Index() {
+		return
+	}
+	c.w.counts[SecretRollbacks]++
+	for _, r := range fleet.Releases(svc.Goal) {
+		if marksOf(r.Run)[1] == takenBack {
+			c.w.violate("P5", "the goal keeps the secret %s, which has been rolled back", takenBack)
+		}
+	}
+	bad, earlier := c.changes[takenBack], c.changes[c.newestSecret]
+	bad.undone, earlier.returnedTo = true, true
+	c.changes[takenBack], c.changes[c.newestSecret] = bad, earlier
 }
 
 func (c *checker) noteMark(mark string, fresh change) {

@@ -95,6 +95,9 @@ func (c *checker) checkStages(cmd *api.Command, rollout string) {
 			c.checkWithdrawnEverywhere(r)
 		}
 	case *api.Command_Rollback:
+		if cmd.GetRollback().Secret != "" {
+			return // It rejects no build.
+		}
 		if _, r, _ := w.Log.Truth.FindRollout(rollout); svc.ChangedIndex == w.Log.Truth.Index() && (r.StageIndex > 0 || r.Withdrawal != nil) {
 			c.checkWithdrawnEverywhere(r)
 		}
@@ -132,6 +135,9 @@ func (c *checker) checkStageOrder(h *host, release *api.Release) {
 func (c *checker) passedInParts(stage int, release *api.Release) bool {
 	passedWith := func(part func(*api.Release) string) bool {
 		return slices.ContainsFunc(c.order.succeeded, func(r *api.Release) bool { return part(r) == part(release) && c.whyNotPassed(stage, r) == "" })
+	}
+	if c.changes[marksOf(release.Run)[1]].returnedTo { // An operator's order takes it to every stage that had the later version.
+		return passedWith(codeOf)
 	}
 	withdrawn := slices.ContainsFunc(c.w.service().Rollouts, func(r *api.Rollout) bool { return r.Withdrawal != nil })
 	return withdrawn && passedWith(codeOf) && passedWith(secretsOf)
