@@ -49,7 +49,7 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 	named := svc.Rollout(req.Rollout)
 	surelyMeant := named != nil && (!cmd.RolloutPinned || named == svc.Latest())
 	if req.StopFirst && surelyMeant && isUndone(named) {
-		s.orderStopFirst(svc, cmd.By, named)
+		s.orderStopFirst(svc, cmd, named)
 		return named, nil
 	}
 	undo := s.undoRollout
@@ -63,7 +63,7 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 	}
 	bad, err := undo(svc, cmd, req)
 	if err == nil && req.StopFirst {
-		s.orderStopFirst(svc, cmd.By, bad)
+		s.orderStopFirst(svc, cmd, bad)
 	}
 	return bad, err
 }
@@ -101,12 +101,12 @@ func isUndone(r *api.Rollout) bool {
 
 // orderStopFirst has hosts stop the programs of every release that has been rolled back so far, before they start a successor. The order
 // says nothing of later rollbacks: it leaves out a running rollout, and lapses when a success is withdrawn.
-func (s *State) orderStopFirst(svc *Service, by string, bad *api.Rollout) {
+func (s *State) orderStopFirst(svc *Service, cmd *api.Command, bad *api.Rollout) {
 	svc.StopFirstThrough = svc.LastSequence
 	if svc.Running().GetRelease().GetSequence() == svc.LastSequence {
 		svc.StopFirstThrough--
 	}
-	s.record(by, "ordered hosts to stop rollout %s of %s before they go back", bad.Id, svc.Name())
+	s.record(cmd.By, "ordered hosts to stop rollout %s of %s before they go back%s", bad.Id, svc.Name(), suffix(": ", cmd.GetRollback().Reason))
 }
 
 func orderedWithdrawal(cmd *api.Command, bad *api.Rollout) withdrawal {

@@ -1,6 +1,8 @@
 package state_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -58,4 +60,15 @@ func TestAnInheritedAddressIsNeitherNarrowedNorWidened(t *testing.T) {
 	shipped(l, "v3")
 	rejected(l, apply(inherit, ":80"), "overlap")
 	l.Must(apply(inherit, "127.0.0.1:80"))
+}
+
+func TestTheReasonForALaterOrderToStopFirstIsOnRecord(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	order := stopFirst(shipped(l, "v2"))
+	order.GetRollback().Reason = "it holds the lock"
+	l.Must(rollback())
+	if l.Must(order); !strings.Contains(fmt.Sprint(l.Audit()), "it holds the lock") {
+		t.Errorf("the audit record is %v", l.Audit())
+	}
 }
