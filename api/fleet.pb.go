@@ -6122,9 +6122,11 @@ type Trial struct {
 	// A digest of the tree of the last whole round that it has lost.
 	TriedWhole string `protobuf:"bytes,18,opt,name=tried_whole,json=triedWhole,proto3" json:"tried_whole,omitempty"`
 	// The round that has not ended, the last that has, and the last that it has lost.
-	Open          *Round `protobuf:"bytes,15,opt,name=open,proto3" json:"open,omitempty"`
-	Last          *Round `protobuf:"bytes,16,opt,name=last,proto3" json:"last,omitempty"`
-	LastLost      *Round `protobuf:"bytes,17,opt,name=last_lost,json=lastLost,proto3" json:"last_lost,omitempty"`
+	Open     *Round `protobuf:"bytes,15,opt,name=open,proto3" json:"open,omitempty"`
+	Last     *Round `protobuf:"bytes,16,opt,name=last,proto3" json:"last,omitempty"`
+	LastLost *Round `protobuf:"bytes,17,opt,name=last_lost,json=lastLost,proto3" json:"last_lost,omitempty"`
+	// The newest position that both of the last two lost rounds have reached.
+	LostTwiceUpTo uint64 `protobuf:"varint,40,opt,name=lost_twice_up_to,json=lostTwiceUpTo,proto3" json:"lost_twice_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6283,6 +6285,13 @@ func (x *Trial) GetLastLost() *Round {
 		return x.LastLost
 	}
 	return nil
+}
+
+func (x *Trial) GetLostTwiceUpTo() uint64 {
+	if x != nil {
+		return x.LostTwiceUpTo
+	}
+	return 0
 }
 
 // A Round compares two trees that are both built anew: one with the commit that is on trial, and a control without it.
@@ -7286,7 +7295,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bin_order\x18\x8c\x04 \x01(\bR\ainOrder\"8\n" +
 	"\x04Tree\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x18\n" +
-	"\awithout\x18\x02 \x03(\tR\awithout\"\xf2\x04\n" +
+	"\awithout\x18\x02 \x03(\tR\awithout\"\x9b\x05\n" +
 	"\x05Trial\x12)\n" +
 	"\x05began\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x05began\x12\x19\n" +
 	"\bon_hosts\x18\x02 \x01(\bR\aonHosts\x12\x18\n" +
@@ -7310,7 +7319,8 @@ const file_fleet_proto_rawDesc = "" +
 	"triedWhole\x12'\n" +
 	"\x04open\x18\x0f \x01(\v2\x13.fleetwave.v1.RoundR\x04open\x12'\n" +
 	"\x04last\x18\x10 \x01(\v2\x13.fleetwave.v1.RoundR\x04last\x120\n" +
-	"\tlast_lost\x18\x11 \x01(\v2\x13.fleetwave.v1.RoundR\blastLost\"\xa5\a\n" +
+	"\tlast_lost\x18\x11 \x01(\v2\x13.fleetwave.v1.RoundR\blastLost\x12'\n" +
+	"\x10lost_twice_up_to\x18( \x01(\x04R\rlostTwiceUpTo\"\xa5\a\n" +
 	"\x05Round\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x122\n" +
 	"\asuspect\x18\x02 \x01(\v2\x18.fleetwave.v1.Round.SideR\asuspect\x122\n" +

@@ -133,14 +133,16 @@ func (w *walk) leftBehind(c *api.Commit) {
 func (w *walk) step(c *api.Commit, later []*api.Commit) {
 	lacking, returning := w.releasedBy(c, true)
 	e := w.examine(c, ids(lacking), returning)
-	if len(returning) > 0 && !e.OnTrial && w.beginsAFault(e) {
-		w.suspectReturning(e)
-		w.step(c, later)
-		return
-	}
-	if len(returning) > 0 && e.Status == Conflicting {
-		lacking, _ = w.releasedBy(c, false)
-		e = w.examine(c, ids(lacking), nil)
+	if fails := !e.OnTrial && e.Failing() && e.Status != Barred; len(returning) > 0 && (fails || e.Status == Conflicting) {
+		// What returns is suspected only where this commit has done well without it. Otherwise it waits for a later one.
+		stillOut, _ := w.releasedBy(c, false)
+		alone := w.examine(c, ids(stillOut), nil)
+		if fails && (w.Live(c) || alone.fixes(e)) && !w.Outage && !w.inherits(e) {
+			w.suspectReturning(e)
+			w.step(c, later)
+			return
+		}
+		lacking, e = stillOut, alone
 	}
 
 	guard, needed := w.guard(c), needs(e, lacking)
@@ -231,14 +233,13 @@ func (w *walk) beginsAFault(e *Entry) bool {
 	if slices.ContainsFunc(w.out, func(out *Entry) bool { return out.Seq > p.Seq && out.HoldReason() == api.Hold_REASON_SUSPECT }) {
 		return false
 	}
-	knownGood := len(e.returning) > 0 && w.Live(e.Commit) // The stable release is this very tree, less what returns.
 	switch e.Status {
 	case BuildFailed:
-		return !w.BuiltElsewhere && (knownGood || p.Status >= Untried)
+		return !w.BuiltElsewhere && p.Status >= Untried
 	case Failed:
 		// A round has a control of its own, so it need not wait for the end of the parent's bake.
 		doesWell := p.Status == Passed || p.Status == Untried && p.Canaries.Running.GetOpened() != nil
-		return !w.Outage && !w.belowFloor(p.Commit) && (knownGood || doesWell)
+		return !w.Outage && !w.belowFloor(p.Commit) && doesWell
 	}
 	return false
 }
@@ -248,8 +249,15 @@ func (w *walk) differsByItsOwn(e *Entry) bool {
 	isExtra := func(id string) bool {
 		return !slices.Contains(e.Lacks, id) && !anyOf([]string{id}, e.returning) && !w.isUndoneAt(id, e.Seq)
 	}
-	return !slices.ContainsFunc(e.Parent.Lacks, isExtra) &&
+	return !w.lacksWhatItsParentHas(e) && !slices.ContainsFunc(e.Parent.Lacks, isExtra) &&
 		!slices.ContainsFunc(w.out, func(out *Entry) bool { return out.Seq > e.Parent.Seq && isExtra(out.Id) })
+}
+
+// lacksWhatItsParentHas can be true once a commit has shipped in another tree than the one in which its child was last built.
+func (w *walk) lacksWhatItsParentHas(e *Entry) bool {
+	return e.Parent != nil && slices.ContainsFunc(e.Lacks, func(id string) bool {
+		return w.Find(id).GetSeq() <= e.Parent.Seq && !slices.Contains(e.Parent.Lacks, id)
+	})
 }
 
 // isUndoneAt reports whether a commit's revert is at or before a position.
@@ -316,6 +324,12 @@ func (w *walk) suspectReturning(failed *Entry) {
 		e.OnTrial, e.failure, e.returnsAt, e.Hold.Reason = true, failed.Evidence, 0, api.Hold_REASON_SUSPECT
 		if e.Trial.GetLosses() > 0 {
 			e.Hold.Reason = api.Hold_REASON_LOST // Nobody need wait for it to lose again.
+		}
+	}
+	// One that was suspected before what it needs can have no control, and joins the rounds of that instead.
+	for _, e := range w.out {
+		if e.HoldReason() == api.Hold_REASON_SUSPECT && anyOf(e.Hold.Needs, suspects) && !slices.Contains(suspects, e) {
+			e.OnTrial, e.Hold.Reason, suspects = false, api.Hold_REASON_NEEDS, append(suspects, e)
 		}
 	}
 }

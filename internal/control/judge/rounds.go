@@ -53,6 +53,8 @@ func (w *walk) planRound(e *Entry) {
 	case companion != nil && companion.Seq <= round.Reach:
 		e.Next = &Wanted{w.roundOn(control, e, companion), ended}
 		return
+	case e.Convicted && e.Out && t.LastLost.Reach >= w.lastPossibleFix(e) && w.decidesRevert(e, round):
+		e.Next = &Wanted{round, ended + fleet.ProbePause(age)} // One short outage must not fail a fix twice.
 	case w.decidesRevert(e, round):
 		e.Next = &Wanted{round, min(ended+fleet.RetryPause(age/2), max(ended, fleet.Millis(w.revertDueMs(e))))}
 	default:
@@ -65,8 +67,8 @@ func (w *walk) planRound(e *Entry) {
 }
 
 // wholeRound returns a round that tries the branch as it is, or nil if none is called for. Faults and fixes can be so entangled that
-// nothing passes with only some of them. So the oldest that is left out has such a round when the branch has gone quiet, and when leaving
-// commits out has not helped.
+// nothing passes with only some of them. So the oldest that is left out has such a round when the branch has gone quiet, when leaving
+// commits out has not helped, and before it is reverted while others are held too.
 func (w *walk) wholeRound(e *Entry, usual *api.Round) *api.Round {
 	oldest := slices.IndexFunc(w.line, func(other *Entry) bool { return other.Out && other.OnTrial })
 	if !e.Out || w.line[oldest] != e {
@@ -84,7 +86,9 @@ func (w *walk) wholeRound(e *Entry, usual *api.Round) *api.Round {
 	tree.Commit, tree.Without = tip.Id, slices.DeleteFunc(tree.Without, func(id string) bool { return w.Find(id).Seq > tip.Seq })
 	head, id := w.line.Head(), fleet.TreeID(tree)
 	quiet := tip.Seen.GetFleetMs() <= e.Trial.Last.Began.GetFleetMs()
-	if id == e.Trial.TriedWhole || id == fleet.TreeID(usual.Suspect.Tree) || !quiet && (head == nil || !head.Failing()) {
+	isHeldToo := func(other *Entry) bool { return other != e && other.Out && other.Trial.GetHeld() != nil }
+	lastChance := w.MayRevert && e.Convicted && !e.Trial.Last.Whole && slices.ContainsFunc(w.line, isHeldToo)
+	if id == e.Trial.TriedWhole || id == fleet.TreeID(usual.Suspect.Tree) || !quiet && !lastChance && (head == nil || !head.Failing()) {
 		return nil
 	}
 	return &api.Round{
@@ -103,7 +107,7 @@ func (w *walk) decidesRevert(e *Entry, round *api.Round) bool {
 		return !e.Convicted
 	}
 	last := w.lastPossibleFix(e)
-	return round.Reach >= last && (!e.Convicted || t.LastLost.Reach < last)
+	return round.Reach >= last && (!e.Convicted || w.lostUpTo(t) < last)
 }
 
 // urgencyOfRound puts first the rounds that the train is waiting for. Those that can only confirm what is known take spare slots.
@@ -125,7 +129,9 @@ func (w *walk) urgencyOfRound(e *Entry) Urgency {
 // controlFor returns the entry on whose tree a commit is tried, or nil if there is none. For one that is left out, that is the newest
 // which has passed, since any commit up to there may be its fix.
 func (w *walk) controlFor(e *Entry) *Entry {
-	if !e.Out {
+	if !e.Out && w.lacksWhatItsParentHas(e) {
+		return nil
+	} else if !e.Out {
 		return e.Parent
 	}
 	oldest := max(e.Parent.seq(), w.tip)

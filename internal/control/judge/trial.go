@@ -67,6 +67,7 @@ func End(trial *api.Trial, outcome api.Round_Outcome, headSeq uint64, now *api.S
 			return Free(t, t.Held != nil, "", headSeq, now), true
 		}
 	case outcome == api.Round_OUTCOME_LOST:
+		t.LostTwiceUpTo = min(t.LastLost.GetReach(), round.Reach)
 		t.Losses, t.LostInARow, t.PassedInARow = t.Losses+1, t.LostInARow+1, 0
 		t.Held, t.LastLost, t.LastFailedOn = cmp.Or(t.Held, now), round, round.Suspect.FailedOn
 		if !t.OnHosts && round.Suspect.Build != "" {

@@ -3,6 +3,7 @@ package judge
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -33,7 +34,7 @@ func (w *walk) decide(e *Entry) {
 	builtAnew := t.LastLost.GetBuilder() != ""
 	lasting := t.LastLost.GetBegan().GetFleetMs() >= w.revertDueMs(e) && t.LastLost.GetSettings() == w.Settings
 	e.Convicted = e.Named && !e.Fixed && !oneHost && builtAnew && lasting
-	e.AwaitsFix = e.Convicted && (!w.triedUpTo(e, t.LastLost.Reach, w.lastPossibleFix(e)) || w.untriedCompanion(e) != nil || t.Open.GetCompanion() != "")
+	e.AwaitsFix = e.Convicted && (!w.triedUpTo(e, w.lostUpTo(t), w.lastPossibleFix(e)) || w.untriedCompanion(e) != nil || t.Open.GetCompanion() != "")
 }
 
 // mayNeedWhatItLacked reports whether a commit has last lost without an earlier one that is still on the branch. Git does not see
@@ -77,8 +78,17 @@ func (w *walk) lastPossibleFix(e *Entry) uint64 {
 	return last
 }
 
-// triedUpTo reports whether a commit has been tried with all the others up to a position. If it is left out, that takes a round which
-// reaches so far. Otherwise the line's own trees have it.
+// lostUpTo returns the position up to which no commit is a held one's fix. An outage may have failed one round, so it takes two,
+// unless the service wants its reverts in less than a minute.
+func (w *walk) lostUpTo(t *api.Trial) uint64 {
+	if w.RevertAfter < time.Minute {
+		return t.LastLost.GetReach()
+	}
+	return t.LostTwiceUpTo
+}
+
+// triedUpTo reports whether a commit has been tried with all the others up to a position. If it is left out, that takes rounds which
+// reach so far. Otherwise the line's own trees have it.
 func (w *walk) triedUpTo(e *Entry, reach, position uint64) bool {
 	return (!e.Out || reach >= position) && !slices.ContainsFunc(w.line, func(later *Entry) bool {
 		switch {

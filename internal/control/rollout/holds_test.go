@@ -310,6 +310,71 @@ func TestHistoriesOfHeldCommits(t *testing.T) {
 			w.merge("broken bad a")
 			w.wantLive("a", 3*time.Minute)
 		},
+		"a commit is freed while the head is bad": func(w *world) {
+			w.merge("a")
+			w.hold("a")
+			w.merge("b")
+			w.wantLive("b", time.Minute)
+			w.merge("bad")
+			w.free("a")
+			w.wantInTheEnd("a b", "bad")
+		},
+		"a commit is freed while the head does not build": func(w *world) {
+			w.failsToBuild = tree.hasBad
+			w.merge("a")
+			w.hold("a")
+			w.merge("bad1 bad2")
+			w.runFor(time.Minute)
+			w.merge("bad3")
+			w.free("a")
+			w.wantInTheEnd("a", "bad1 bad2 bad3")
+		},
+		"a bad commit with a dependant is freed": func(w *world) {
+			w.needs = map[string]string{"more": "bad"}
+			w.merge("bad more")
+			w.runFor(time.Minute)
+			w.merge("a")
+			w.free("bad")
+			w.wantInTheEnd("a", "bad")
+		},
+		"a dependant is bad and what it needs returns": func(w *world) {
+			w.needs = map[string]string{"bad": "a"}
+			w.merge("a bad b")
+			w.hold("a")
+			w.wantLive("b", time.Minute)
+			w.free("a")
+			w.wantInTheEnd("a b", "bad")
+		},
+		"commits that work only together are tried together on a busy branch": func(w *world) {
+			w.failsToBuild = func(t tree) bool {
+				return t.has("needs") && !t.has("broken") || t.has("fix") && !(t.has("needs") && t.has("broken"))
+			}
+			w.failsWhen(func(t tree) bool { return t.has("broken") && !t.has("fix") })
+			var rounds uint32
+			w.watch = func() {
+				if round := w.Svc().CommitByID("broken").GetTrial().GetOpen(); round.GetNumber() > rounds && w.Time > fleet.Millis(round.Began.FleetMs)+step {
+					rounds = round.Number
+					w.merge(fmt.Sprint("c", rounds))
+				}
+			}
+			w.merge("broken needs fix")
+			if w.runFor(15 * time.Minute); w.reverted != nil || !w.live().has("fix") {
+				w.T.Errorf("%v were reverted, and %v is live", w.reverted, w.live())
+			}
+		},
+		"a short outage does not hide a fix that comes at the last moment": func(w *world) {
+			var outage func() bool
+			w.failsWhen(func(t tree) bool {
+				if t.has("broken") && t.has("fix") && outage == nil {
+					outage = w.until(10 * time.Second)
+				}
+				return t.has("broken") && (!t.has("fix") || outage())
+			})
+			w.merge("broken")
+			w.runFor(595 * time.Second)
+			w.merge("fix")
+			w.wantInTheEnd("broken fix", "")
+		},
 	} {
 		t.Run(name, func(t *testing.T) { play(newWorld(t)) })
 	}

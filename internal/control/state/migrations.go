@@ -163,7 +163,7 @@ func keepTrialsWithCommits(s *State) {
 			}
 			c.Trial = &api.Trial{
 				Began: ended, Held: ended, Losses: 2, LostInARow: 2, LostOn: c.CulpritProvedBy, Last: lost, LastLost: proto.CloneOf(lost),
-				OnHosts: len(c.FailedOn) == 0, Regions: c.Canary.GetRegions(),
+				LostTwiceUpTo: c.Seq, OnHosts: len(c.FailedOn) == 0, Regions: c.Canary.GetRegions(),
 			}
 			c.PossibleFixes = nil
 		}

@@ -174,8 +174,8 @@ var Bugs = []Bug{
 		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "40"},
 	},
 	{
-		Name: "leave-out-a-live-commit", Promise: "P9", What: "a commit that has shipped is left out when it fails on canaries",
-		Edits: []Edit{{"internal/control/judge/line.go", "case !live && w.revertedBeforeShipping(c):", "case !live && w.revertedBeforeShipping(c), live && c.Trial.GetLosses() > 0:"}},
+		Name: "leave-out-a-live-commit", Promise: "P9", What: "a commit that has shipped is left out again if it has ever lost a round",
+		Edits: []Edit{{"internal/control/judge/line.go", "case live:", "case live && c.Trial.GetLosses() == 0:"}},
 		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "40"},
 	},
 	{
@@ -193,7 +193,10 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "convict-on-one-round", Promise: "P9", What: "the first round of a trial is enough for a conviction",
-		Edits: []Edit{{"internal/control/judge/verdict.go", "lossesToName = 2", "lossesToName = 1"}},
+		Edits: []Edit{
+			{"internal/control/judge/verdict.go", "lossesToName = 2", "lossesToName = 1"},
+			{"internal/control/judge/verdict.go", "t.LastLost.GetBegan().GetFleetMs() >= w.revertDueMs(e) && ", ""},
+		},
 		Check: []string{"explore", "--with", "reverts", "--seeds", "40"},
 	},
 	{
