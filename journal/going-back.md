@@ -67,3 +67,24 @@ A hidden range of over 15 minutes must still be stated. For X185 the service's r
 - **The audit record.** Equal shares alone would leave each of 2,000 engineers five records, and keep those of people who left years ago. So records of over 90 days go first. The first version
   trimmed by one record when all names had only one, and sorted 30,000 names for each. Enrolling 120,000 hosts then did not finish in ten minutes. It now always frees a hundredth.
 - **The state's size** (C11). `apply` reserves what a service's settings can take once its history is cut to the least: about 190 copies. Measuring the state at that moment would not do, since it grows afterwards.
+
+## Somebody else tries to break it
+
+Random orders went through a leader's writer and a replica, with and without stages: ships, verdicts, rotations, all three kinds of rollback, backups, restores and all three kinds of `keep`.
+After each, the goal's builds and secrets must be kept, and the last stage's password may not get older unless an order says so. `-histories N` plays more.
+
+| Found | Now |
+|---|---|
+| The backup has a rollout running, whose build is later rolled back. `keep --recorded` barred the build and left the rollout running, so the log's guard refused the order, each time. | That rollout ends first. |
+| `rollback --secret` took the version that the *latest* rollout had replaced. If that was a later stage's, every stage went back by several versions, to a password long revoked. It also skipped a version that a restore had lost. | It takes what the first stage had before this very version, and refuses if that is not kept. |
+| A password waits in the backup, a newer one ships, and code is rolled back. That release has an old revision, so after `keep` the older password still waited, and went out with the next build. | A waiting version goes if the hosts have one as new. |
+| The same, with a backup that was taken between a restore and its `keep`. | All that a backup has counts as old. |
+
+The last three showed in 5 of 800 histories.
+
+`explore` had given 16 violations in 200 seeds with the two new orders, and a checker that did not know `--secret`. It now has the feature `going-back`. Its checker requires that no release of the goal keeps a version that was rolled back,
+counts that version as undone, and lets the earlier one reach a later stage without its gates. The feature is not drawn, since another draw would change every recorded seed.
+After the fixes above, `explore --seeds 200 --with going-back,settings` had 144 rollbacks of a secret and one violation. That one is about blame: in seed 106 a fix is reverted by hand, and a sound commit is then named for the fault that came back.
+The 16 were not replayed, since their patch was not kept.
+
+On a small real fleet, two rotations, `rollback --secret`, its repeat, `secret delete`, `thaw` and a `--to` that names nothing gave the right answers. Retention by age and the thaw after a hotfix were only read, and nothing was found.

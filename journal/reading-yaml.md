@@ -43,3 +43,8 @@ In the API a bake of zero looks like none at all.
 | Make `bake_ms` optional | Stored services have none, and would gain a bake unless migrated. The field's type changes for every client. |
 | A field `no_bake` | A client that sends `"bakeMs": 0`, or that reads a stored service and applies it again, would silently get 10 s. |
 | Zero is believed beside waves, and otherwise both defaults apply | Chosen. Every stored service has waves. The cost: an API client that names waves and forgets the bake gets none. |
+
+## A second reader
+
+Ten files with awkward values went to `apply` of both versions: numbers with leading zeros, dates, `<<` and `=` as values, `?` and `:` inside braces, CRLF in block text, tabs, emoji and no final newline.
+None that 0.2.0 accepted is now refused, and three that it refused are accepted. The values that each version stored were not compared.

@@ -119,3 +119,27 @@ Every answer was right. Both end with `ok: false`, which stands for a missed tar
 | The busiest controller's memory in a rollout, MB | 398, 406, 400 | 816, 812, 821 | 2.0 |
 
 The memory is the price: a leader has two tables and two directories of 120,000 nodes. Rolling out all services was slower in every pair, and the cause has not been looked for.
+
+## A second reader tries to break it
+
+The log, its guards and the migration were read by somebody who had written none of them. Each finding has a test that failed first.
+
+| Found | Cause | Now |
+|---|---|---|
+| Deleting a secret changed its service, and the log missed it until that service's next command. After a failover a deleted secret's change was back. | The rule did not call `refresh`. `statetest` and `explore` name the service in every command, also in those for which a controller names none, so their audits could not see it. | It calls `refresh`. `TestRandomOrdersAllReachTheLogAndLeaveARunnableGoal` sends such commands as a controller does, and audits after each. 474 of its first 1,000 histories showed this. |
+| An older leader would fail every order for a service, as "a bug in Fleetwave". | Protobuf writes unknown fields last. A goal or an ending with a newer field that is not its highest was encoded anew, and so seemed to change. | Where bytes differ and the guard would refuse, the stored ones are decoded and compared, and kept if they mean the same. |
+| `keep --recorded` was refused by the guard on barred builds, in 10 of 1,000 histories. | The guard was right. See [going back](going-back.md). | The rollout ends first. |
+| A migration that ran out of room left its half-written log on the full disk. | Only the next run removed it. | The failing run does. |
+
+Treating every service as changed after each command that names none, as the translator does, would have ended the first kind for good. It was not taken, by reasoning:
+a full service takes milliseconds to encode, and each batch of enrolments would pay that for all services.
+
+The first test of the full disk passed without the fix. Its limit was so low that the old log could not be opened, so no new one was begun.
+
+Tried, and nothing found:
+
+- **Five controllers of 0.2.0, upgraded one at a time after all,** each after `kill -9`, one with a snapshot of its own, while a client wrote. Then each was killed once more. All 316 acknowledged writes were there, writes went on after
+  every step, and all five voted at the end. That fleet had no stores or hosts, and it was run once, by hand.
+- **By reading only:** a term's first command against each guard, with and without lost entries; a snapshot installed while a term ends; entries that a migration drops under a follower's snapshot; an intent in a log that the snapshot covers, which is taken to be open.
+
+Left as it is: the table's checksum covers items, and not ranks, finality or exclusions. A replica that differed only in those would refuse a batch without declaring itself unfit. No way to get there was found.
