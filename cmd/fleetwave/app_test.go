@@ -108,7 +108,7 @@ func logStateOfApp(ts *testscript.TestScript) {
 }
 
 // configure PART... merges each part into $WORK/service.yaml, and does not apply it. A part is a line of YAML, or the name of a
-// file in testdata/app.
+// file in testdata/app. A key whose value is null is taken out.
 func configure(ts *testscript.TestScript, _ bool, parts []string) {
 	path := inWork(ts, "service.yaml")
 	current, _ := os.ReadFile(path) // There is none at first.
@@ -131,6 +131,8 @@ func merge(into, changes map[string]any) {
 		section, isSection := into[key].(map[string]any)
 		if changed, ok := value.(map[string]any); ok && isSection {
 			merge(section, changed)
+		} else if value == nil {
+			delete(into, key)
 		} else {
 			into[key] = value
 		}
