@@ -88,6 +88,28 @@ func TestAPasswordThatWaitedInTheBackupDoesNotReplaceANewerOne(t *testing.T) {
 	wantRunning(l, "v3/main-3")
 }
 
+func TestNorDoesOneFromABackupThatWasTakenBeforeAnEarlierKeep(t *testing.T) {
+	l := withPasswords(t)
+	first := restoredAfter(l, func() {})
+	l.Must(setSecret("main", "main-2"))
+	last := restoredAfter(l, func() {
+		l.Must(keepOf(first, &api.KeepRequest{}))
+		l.Must(thawOf(true))
+		rotated(l, "main-3")
+	})
+	l.Must(keepOf(last, &api.KeepRequest{}))
+	shipped(l, "v2")
+	wantRunning(l, "v2/main-3")
+}
+
+func TestASecretDoesNotGoBackPastAVersionThatARestoreHasLost(t *testing.T) {
+	l := withPasswords(t)
+	l.Must(keepOf(restoredAfter(l, func() { rotated(l, "main-2") }), &api.KeepRequest{}))
+	l.Must(thawOf(true))
+	rotated(l, "typo")
+	rejected(l, rollbackBy(&api.RollbackRequest{Secret: "main"}), "no earlier version")
+}
+
 func TestAfterARestoreEachStageKeepsItsOwnRelease(t *testing.T) {
 	l := New(t, 3, nil)
 	shipped(l, "v1")
