@@ -85,6 +85,8 @@ The last three showed in 5 of 800 histories.
 `explore` had given 16 violations in 200 seeds with the two new orders, and a checker that did not know `--secret`. It now has the feature `going-back`. Its checker requires that no release of the goal keeps a version that was rolled back,
 counts that version as undone, and lets the earlier one reach a later stage without its gates. The feature is not drawn, since another draw would change every recorded seed.
 After the fixes above, `explore --seeds 200 --with going-back,settings` had 144 rollbacks of a secret and one violation. That one is about blame: in seed 106 a fix is reverted by hand, and a sound commit is then named for the fault that came back.
-The 16 were not replayed, since their patch was not kept.
+120 more seeds from 72000, with `going-back,stages`, had none. The 16 were not replayed, since their patch was not at hand.
 
 On a small real fleet, two rotations, `rollback --secret`, its repeat, `secret delete`, `thaw` and a `--to` that names nothing gave the right answers. Retention by age and the thaw after a hotfix were only read, and nothing was found.
+
+Read, and neither tried nor mended: `keep --recorded` and `keep --build` leave `LastSequence` below that of the lost release which hosts run. `rollback --stop-first` goes by that sequence, so it may not reach such a program.
