@@ -32,8 +32,17 @@ which can run a migration twice. `rollout.TestHistoriesOfHeldCommits` has the hi
 - *That a commit which fails alone is a culprit.* It may be a fix that does not work without the commit that it mends. It is not named while
   it lacks an earlier commit, and two held commits are tried together before either is reverted.
 - *That every commit which fails beside a passed parent is a suspect.* In an outage that is all of them. One at a time is compared with a parent.
+- *That a tree which fails when a freed commit returns in it accuses that commit.* On a bad head it was suspected and cleared for ever. The head
+  is now tried without it first.
+
+## Figures
+
+`fleetwave-lab sim scenarios/bad-day.yaml`, seed 1, from merge to healthy: p50 31 s and p99 46 s, against a floor of 30 s. All six bad commits
+were held and no other, and their fixes came before any revert. 52 of the uploads were whole builds, which has not been looked into.
 
 ## What is left
 
+- Where no commit may be held, a bad one whose parent does not build is not named (X31).
+- Hosts still answer the dated challenges of 0.2.0, which no newer controller asks.
 - Each event walks all waiting commits.
 - Trees are not pushed as branches, so a team's own CI cannot build them.
