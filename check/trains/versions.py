@@ -31,6 +31,7 @@ def new_version_in_a_trial(f):
     f.push(f.change("s01"), f.change("bad2", "after 2"), f.change("s02"))
     need(until(lambda: on_trial(f, "bad2"), 120, 0.1), "no trial")
     upgrade(f)
+    f.apply(source={"revert_after": "5s"})  # The previous version has no such key, and the default is ten minutes.
     f.merge("s03")
     f.fact("D74", gone(f, "bad2", 150), f"a culprit that was on trial during the upgrade is not reverted: {f.where('bad2')}")
     f.settles("the rest is live", promise="D74")
