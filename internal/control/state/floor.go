@@ -25,11 +25,16 @@ const (
 )
 
 // Floor returns the seq of the oldest commit that may ship. If an operator holds the commit that was newest at the thaw, the one
-// before it takes its place.
+// before it takes its place. A commit that is left out for any other reason may be the fix, so the floor stays with it.
 func (svc *Service) Floor() uint64 {
 	floor := svc.FloorSeq
-	for e := svc.line.Entry(svc.Commit(floor)); e != nil && e.Out && e.Parent != nil; e = e.Parent {
-		floor = e.Parent.Seq
+	if svc.line.Entry(svc.Commit(floor)).HoldReason() != api.Hold_REASON_ORDER {
+		return floor
+	}
+	for _, e := range slices.Backward(svc.line) {
+		if e.Seq < floor && e.HoldReason() != api.Hold_REASON_ORDER {
+			return e.Seq
+		}
 	}
 	return floor
 }

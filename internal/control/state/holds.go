@@ -32,6 +32,9 @@ func (s *State) holdCommit(svc *Service, by string, order *api.CommitOrder) erro
 		return err
 	case order.Reason == "":
 		return reject(Invalid, "holding a commit needs a reason, for its author")
+	case svc.branch.Live(e.Commit) && svc.Running() == nil:
+		return reject(Conflict, "the stable release has commit %s, and a commit that is live is never left out: revert it, or run `fleetwave rollback %s` first",
+			fleet.Short(e.Id), svc.Name())
 	case svc.branch.Live(e.Commit):
 		return reject(Conflict, "rollout %s is shipping commit %s: run `fleetwave rollback %s` first", svc.Running().Id, fleet.Short(e.Id), svc.Name())
 	}

@@ -45,16 +45,11 @@ func (svc *Service) deriveLine() {
 
 func (svc *Service) describeBranch() *judge.Branch {
 	src := svc.Spec.Source
-	var rolling Contents
-	if r := svc.Running(); r.GetToSeq() != 0 && r.StageIndex == 0 {
-		rolling = svc.ContentsOf(r.Release)
-	}
 	b := &judge.Branch{
 		ShippedSeq: svc.ShippedSeq, ThawedSeq: svc.ThawedSeq, Floor: svc.FloorSeq, Settings: svc.nextDigest,
 		MayHold: fleet.HoldsCommits(src), MayRevert: svc.revertsCulprits(), RevertAfter: fleet.RevertAfter(src),
 		HasCanaries: svc.hasCanaries(), BuiltElsewhere: svc.BuildsElsewhere(), Outage: svc.Incident(api.Incident_KIND_PROGRAMS) != nil,
-		Evidence: svc.evidence, Find: svc.CommitByID,
-		Live:   func(c *api.Commit) bool { return c.ShippedIn != "" || rolling.Has(c) },
+		Evidence: svc.evidence, Find: svc.CommitByID, Live: svc.liveCommits(),
 		Before: func(c *api.Commit) string { return svc.Change(c).Before },
 	}
 	first := at(svc.window(), 0).GetSeq()
@@ -64,6 +59,22 @@ func (svc *Service) describeBranch() *judge.Branch {
 		}
 	}
 	return b
+}
+
+// liveCommits returns the test for the commits that no train may leave out. One can be live without having shipped by a train: if an
+// operator has shipped its build, or a force push has queued it again.
+func (svc *Service) liveCommits() func(*api.Commit) bool {
+	var rolling Contents
+	if r := svc.Running(); r.GetToSeq() != 0 && r.StageIndex == 0 {
+		rolling = svc.ContentsOf(r.Release)
+	}
+	stable, shippedBefore := svc.ContentsOf(svc.Stable()), map[string]bool{}
+	for c := stable.tip; c.GetDropped(); c = svc.Commit(c.Seq - 1) {
+		shippedBefore[c.Id] = shippedBefore[c.Id] || c.ShippedIn != "" && c.RevertedBy == ""
+	}
+	return func(c *api.Commit) bool {
+		return c.ShippedIn != "" || rolling.Has(c) || stable.Has(c) || shippedBefore[c.Id]
+	}
 }
 
 func (svc *Service) hasCanaries() bool {
