@@ -802,7 +802,7 @@ func TestOutagesThatEndOnlyNewProgramsDoNotConvictACommitThatStartsSooner(t *tes
 	}
 	r.applyChange(func(s *api.Service) { s.Source.OnCulprit = api.Source_ON_CULPRIT_REVERT })
 	r.land("sound")
-	r.runFor(9 * time.Minute)
+	r.runFor(15 * time.Minute)
 	if convicted, runs := r.Svc().Line().Head().Convicted, len(r.runsOf("sound")); convicted || runs < 7 {
 		t.Errorf("after %d runs, convicted is %t", runs, convicted)
 	}

@@ -42,8 +42,8 @@ func (r *record) takenBack(m merge) bool {
 	})
 }
 
-// P9: canaries hold or name every bad commit whose parent is sound, unless something was in the way between its merge and the first
-// success of a later commit.
+// P9: canaries name every bad commit whose parent is sound, unless something was in the way between its merge and the first success
+// that has it. Where commits are held, a hold is enough: a fix frees the commit, and so ends its trial.
 func (r *record) everyCulpritIsFound() {
 	if r.healed == never {
 		return
@@ -52,7 +52,7 @@ func (r *record) everyCulpritIsFound() {
 		service := r.Scenario.Service(m.Service)
 		if !m.Bad || service.Canary.HostsPerGroup < 2 || !r.showsOnCanaries(r.programs[m.Program], service) || r.takenBack(m) ||
 			slices.ContainsFunc(r.commits, func(c shownCommit) bool {
-				return c.Id == m.Commit && (c.CulpritBecause != "" || c.Trial.GetLosses() > 0)
+				return c.Id == m.Commit && (c.CulpritBecause != "" || service.Holds() && c.Trial.GetLosses() > 0)
 			}) {
 			continue
 		}

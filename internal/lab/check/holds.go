@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
@@ -39,7 +40,7 @@ func (r *record) checkHold(o *rollout, m merge, lacked func(id string) bool) {
 	for _, c := range r.commits {
 		// A change that has landed again is held as the commit that brought it back.
 		if i := r.position(c.Id); c.Id == m.Commit || i >= 0 && slices.Contains(r.merges[i].Restores, m.Commit) {
-			lost = lost || c.Trial.GetHeld() != nil && c.Trial.GetLosses() > 0 && c.Trial.Began.GetFleetMs() <= o.Accepted.GetFleetMs()
+			lost = lost || hadLostBy(c.Trial, o.Accepted)
 			ordered = ordered || c.HoldOrder != nil
 			if c.Id != m.Commit && c.Hold != nil && (r.merges[i].Position == 0 || lacked(c.Id)) {
 				return // That commit is judged, if it is one of the scenario's.
@@ -55,6 +56,16 @@ func (r *record) checkHold(o *rollout, m merge, lacked func(id string) bool) {
 	case !m.Bad && !r.pardon(fmt.Sprint(m, " was wrongly held"), r.excuseHold(m, o.seen)):
 		r.violation("P9", "%v brought in no fault and came to no harm, and rollout %s leaves it out", m, o.Id)
 	}
+}
+
+// hadLostBy reports whether a trial shows a hold that began by some time. If the commit has been freed since then, the hold that is shown
+// may be its second, and the lab may have missed the first.
+func hadLostBy(t *api.Trial, by *api.Stamp) bool {
+	if t.GetHeld() == nil || t.Losses == 0 {
+		return false
+	}
+	heldAgain := t.Losses > 1 && t.Freed != nil
+	return t.Held.FleetMs <= by.GetFleetMs() || heldAgain && t.Began.GetFleetMs() <= by.GetFleetMs()
 }
 
 // unheardBefore reports whether the lab may have missed what the controllers showed about commits while a rollout ran.
@@ -88,15 +99,15 @@ func (r *record) onlyShippedCommitsAreLive() {
 		if i < 0 || reported[c.Id] {
 			continue
 		}
-		if a := r.asideOf(r.rollouts[i].Release); a != nil && slices.Contains(a.Without, c.Id) && c.RevertedBy == "" && !r.wasTakenOut(c.Id) {
+		if a := r.asideOf(r.rollouts[i].Release); a != nil && slices.Contains(a.Without, c.Id) && c.RevertedBy == "" && !r.wasTakenOut(c.Id, c.at) {
 			reported[c.Id] = true
 			r.violation("P9", "%v was shown as shipped in rollout %s, which leaves it out", r.merges[r.position(c.Id)], c.ShippedIn)
 		}
 	}
 }
 
-func (r *record) wasTakenOut(id string) bool {
-	return slices.ContainsFunc(r.merges, func(m merge) bool { return slices.Contains(m.Removes, id) })
+func (r *record) wasTakenOut(id string, by moment) bool {
+	return slices.ContainsFunc(r.merges, func(m merge) bool { return slices.Contains(m.Removes, id) && moment(m.Began) <= by })
 }
 
 // P9: the tree of a release that leaves commits out is in the repository.

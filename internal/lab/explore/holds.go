@@ -24,7 +24,7 @@ func (c *checker) noteRound(suspect *commit, p pair) {
 
 func (c *checker) wasNeverReverted(change *commit) bool { return !c.wasReverted(change) }
 
-// noteHeld requires that a commit which is shown to have lost a round has failed in one, and before that too.
+// noteHeld requires that a commit which is shown to have lost a round has failed in one, beside a control that builds.
 func (c *checker) noteHeld(held *commit) {
 	if held.heldAt != 0 {
 		return
@@ -43,7 +43,7 @@ func (c *checker) noteHeld(held *commit) {
 }
 
 // checkOnBranch requires that the rollout of a commit has that commit's build, less the commits that it names, and that its tree can be
-// fetched. None of those may be live. Each must have been reverted, be held, or conflict with another.
+// fetched. None of those may be live, or revert a commit that is. Each must have been reverted, be held, or conflict with another.
 func (c *checker) checkOnBranch(r *api.Rollout) {
 	if r.Release.Commit == "" || r.StageIndex > 0 || r.SettingsOnly {
 		return
@@ -57,19 +57,35 @@ func (c *checker) checkOnBranch(r *api.Rollout) {
 	if len(leftOut) > 0 && !b.pushed {
 		w.violate("P9", "rollout %s leaves out %v, and its tree cannot be fetched", r.Id, r.Release.Without)
 	}
+	if goesBack(w.service().Rollouts, r) {
+		return
+	}
 	for _, left := range leftOut {
 		needsAnother := slices.ContainsFunc(left.conflicts, func(other *commit) bool { return slices.Contains(leftOut, other) })
 		switch live := source.buildOf[r.Previous.GetBuild()]; {
 		case c.wasReverted(left):
 		case live != nil && r.Previous.Commit != "" && slices.Contains(live.changes, left):
 			w.violate("P9", "rollout %s leaves out %s, which is live", r.Id, left.id)
-		case left.heldAt == 0 && !left.heldByOrder && !needsAnother:
+		case !fleet.HoldsCommits(w.spec.Source):
+			w.violate("P9", "rollout %s leaves out %s, although the service lets no commit be held", r.Id, left.id)
+		case live != nil && slices.ContainsFunc(left.reverts, func(undone *commit) bool {
+			return slices.Contains(live.changes, undone) && slices.Contains(b.changes, undone)
+		}):
+			w.violate("P9", "rollout %s leaves out %s, which reverts a commit that is live", r.Id, left.id)
+		case left.heldAt == 0 && !needsAnother:
 			w.violate("P9", "rollout %s leaves out %s, which has lost no round and needs no commit that has", r.Id, left.id)
 		case !left.overtaken && left.defect == nil && left.heldAt != 0:
 			left.overtaken = true
 			w.counts[SoundOvertaken]++
 		}
 	}
+}
+
+// goesBack reports whether an operator has ordered the very release of an earlier rollout, whose gaps were judged then.
+func goesBack(all []*api.Rollout, r *api.Rollout) bool {
+	return r.OrderedBy != "train" && slices.ContainsFunc(all, func(earlier *api.Rollout) bool {
+		return earlier.Id != r.Id && earlier.Release.Build == r.Release.Build && slices.Equal(earlier.Release.Without, r.Release.Without)
+	})
 }
 
 // checkShipped requires that a success is shown to have shipped no commit that its build lacks.

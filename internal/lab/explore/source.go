@@ -45,8 +45,6 @@ type commit struct {
 	// heldAt is when Fleetwave first showed that it had lost a round, or zero. overtaken means that a rollout has left it out.
 	heldAt    time.Duration
 	overtaken bool
-	// heldByOrder means that an operator has held it at some time.
-	heldByOrder bool
 }
 
 // A build is what one tree builds into, or would if it compiled, or else a program that an operator ships. Equal trees give the
