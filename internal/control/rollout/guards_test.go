@@ -60,3 +60,17 @@ func TestACommitThatIsLiveWithoutATrainIsNeverLeftOut(t *testing.T) {
 		})
 	}
 }
+
+// The rollout has the commit and its revert, so no host runs the commit. It must not count as live once the revert has gone.
+func TestAForcePushThatDropsARollingRevertShipsNoHeldCommit(t *testing.T) {
+	w := newWorld(t)
+	w.merge("a slow")
+	w.hold("slow")
+	w.push(&api.Commit{Id: "revert-slow", Reverts: []string{"slow"}})
+	w.runUntil("the revert's rollout", func() bool { return w.Svc().Running().GetRelease().GetCommit() == "revert-slow" })
+	w.merged = []string{"base", "a", "slow", "b"}
+	w.observe(&api.ObserveCommitsRequest{Rewritten: true, Fork: "slow", Commits: []*api.Commit{{Id: "b"}}})
+	w.wantLive("a b", time.Minute)
+	w.free("slow")
+	w.wantLive("a slow b", time.Minute)
+}

@@ -401,12 +401,13 @@ func (svc *Service) markShipped(r *api.Rollout) {
 			change.State = api.SettingsChange_STATE_SHIPPED
 		}
 	}
+	contents := svc.ContentsOf(r.Release)
 	for _, c := range svc.Commits {
 		if c.Seq <= svc.ShippedSeq && !(svc.overtaken(c) && c.RevertedBy == "") {
 			continue
 		}
 		undone := c.RevertedWith != "" && svc.CommitByID(c.RevertedBy).GetSeq() <= r.ToSeq || slices.Contains(r.Release.Without, c.Id)
-		if c.Seq <= r.ToSeq && (!c.Dropped || c.Seq == r.ToSeq) && !c.Ignored && !undone {
+		if c.Seq <= r.ToSeq && (!c.Dropped || c.Seq == r.ToSeq) && !c.Ignored && !undone && !contents.hasDroppedRevertOf(c) {
 			c.ShippedIn, c.Shipped, c.Hold = r.Id, r.Ending.Ended, nil
 		}
 	}

@@ -59,14 +59,18 @@ func (r Contents) Has(c *api.Commit) bool {
 	if !r.reaches(c) {
 		return r.isBuildOf(c)
 	}
-	// A revert that a force push has dropped is no longer noted on the commit, but the release may still have it.
+	revert := r.svc.CommitByID(c.RevertedBy)
+	return !r.hasDroppedRevertOf(c) && (revert == nil || revert.Seq > r.tip.Seq)
+}
+
+// hasDroppedRevertOf reports whether the release has a revert that a force push has dropped, and that is no longer noted on the commit.
+func (r Contents) hasDroppedRevertOf(c *api.Commit) bool {
 	for later := r.tip; later.GetDropped() && later.Seq > c.Seq; later = r.svc.Commit(later.Seq - 1) {
 		if slices.Contains(later.Reverts, c.Id) {
-			return false
+			return true
 		}
 	}
-	revert := r.svc.CommitByID(c.RevertedBy)
-	return revert == nil || revert.Seq > r.tip.Seq
+	return false
 }
 
 // reaches reports whether a commit is the tip, or is known to be one of its ancestors.
