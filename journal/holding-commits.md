@@ -40,9 +40,21 @@ which can run a migration twice. `rollout.TestHistoriesOfHeldCommits` has the hi
 `fleetwave-lab sim scenarios/bad-day.yaml`, seed 1, from merge to healthy: p50 31 s and p99 46 s, against a floor of 30 s. All six bad commits
 were held and no other, and their fixes came before any revert. 52 of the uploads were whole builds, which has not been looked into.
 
+Real processes on 32 idle cores (AMD EPYC), in turn with 0.2.0. The day is `bad-day` cut to 105 commits, of which 14 crashes at its start, 38 does not build and 61 crashes after 3 s.
+The seeds 7101 to 7103 had not been used before. The whole day has not been timed on real processes.
+
+| | p50, s | p99, s | Bad commits |
+|---|---|---|---|
+| 0.2.0 | stopped, 41.5, 40.3 | stopped, 62.2, 59.5 | All three reverted |
+| `31fb9b8a` | 31.8, 33.3, 33.2 | 44.4, 42.4, 43.5 | All three held, and fixed before any revert |
+
+The first run of 0.2.0 was stopped at a limit of 330 s, and its output was not kept. No request failed in the others. Holding took 16 to 18 rollouts against 11 or 12, and the
+whole run 1.3 times the processor time.
+
 ## What is left
 
 - Where no commit may be held, a bad one whose parent does not build is not named (X31).
 - Hosts still answer the dated challenges of 0.2.0, which no newer controller asks.
 - Each event walks all waiting commits.
+- A conviction bars no build, since losing on canaries should bar nothing. P5, as it was agreed, still says that a trial's conviction does. One of the two must change.
 - Trees are not pushed as branches, so a team's own CI cannot build them.

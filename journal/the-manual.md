@@ -24,3 +24,17 @@ Thirteen pages and about 19,000 words, each page for one kind of reader. Nothing
 - **A comment above the key** was chosen. The generator reads the source, so a key without one fails a test. The price is that it relies on the tables being literals of the type `fields`.
 
 The reference names each command's flags, and leaves their help to `--help`. With that help it would be longer than any other two pages.
+
+## A newcomer's try
+
+A model that had not seen the project set up a fleet by hand from the manual alone, shipped, found a held commit, rolled back and restored. Every task worked in the end. The guide stopped before
+shipping commits, and the page on production assumed the package; both were mended. These messages of the product misled it, and are **not mended yet**:
+
+- `apply` lists changes by the messages' field names, such as `source.build_command`, and not by the file's keys.
+- `rollback --to` across two releases names only one as withdrawn.
+- After a rollback past a culprit that had shipped with its fix, `status` says that it needs a fix or a revert. Any new commit is enough.
+- For a held culprit `status` says "held up" although later commits ship, and `where` says `failed`. A commit that was only rolled back shows as `held`.
+- `repository: origin.git`, without `./`, passes `plan` and `apply`, and fails only on the builder.
+- `ship --build` of a build that all hosts hold says that all of it had to move.
+- After a restore and `keep`, `where` says "which unknown took back". It can also name the newest withdrawn rollout for a commit that shipped in an earlier one.
+- A failure on canaries names the host twice, and `logs program --failing` finds no host just after one.

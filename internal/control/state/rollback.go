@@ -292,6 +292,9 @@ func (s *State) withdrawFault(svc *Service, w withdrawal, f fault) {
 		s.bar(svc, w.bad.Release, &api.Bar{Cause: w.cause, Reason: w.reason, Stage: w.bad.StageIndex})
 		for _, r := range slices.DeleteFunc(releases, func(r *api.Release) bool { return f.olderBuilds[r.Build] }) {
 			reason := fmt.Sprintf("withdrawn because it came after build %s (%s)", fleet.Short(origin.Build), w.reason)
+			if r.Build == origin.Build {
+				reason = fmt.Sprintf("withdrawn together with build %s (%s)", fleet.Short(w.bad.Release.Build), w.reason)
+			}
 			s.bar(svc, r, &api.Bar{Cause: w.cause, Reason: reason, Stage: w.bad.StageIndex, Inherited: true})
 		}
 	}
