@@ -367,3 +367,18 @@ The reproductions of the bugs of version 0.1.0 were not run.
 
 **The documents** were read against the changes since 82284fac. The list of promises and the quoted promises of GUARANTEES.md are unchanged. The README's known issues and `knownbugs/list.txt` have the same 54 rows in the same order,
 each with a test and a file here that says it is open. Some omissions were mended: the guarantees did not name X111 or X144, nor X71's lasting outage, and the changelog and SCALE.md did not say that the fix of X143 gives back a part of X47's.
+
+## After the log of records
+
+A model that had written none of the changes played each of the 35 scenarios of `check/fleet` that CI left out, and the four upgrades of `check/trains`, with 0.2.0 as the previous version.
+The binaries were from 8bbe2744 to bdc685bd, and the seeds from 8101 to 8105. Other work kept the 32 cores at a load of up to 360. The random scenarios lasted three minutes.
+
+Five of the new or rewritten scenarios failed their first runs, for [two faults of the product and some of the judge](replaced-tests-after-0.2.0.md#what-the-new-scenarios-found), and passed once those were mended. Of the others:
+
+| Scenario | What happened |
+|---|---|
+| `rollback-without-stores` | It fails as before, on [F4](bugs/F4-no-rollback-without-stores.md). |
+| `comparisons` | A build that a command rejects was stalled, and not barred. It followed a bad build, and a command is now taken to look back 15 minutes. The scenario now states `looks_back: 0`, and passes with the same expectations. |
+| `new-version-in-a-trial` | It could not be staged, since 0.2.0 has no `revert_after`. It passes now that its file gains the key after the upgrade. |
+
+The rest passed at the first try.
