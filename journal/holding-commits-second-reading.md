@@ -41,11 +41,13 @@ Most came from an order or a force push meeting a hold. The explorer gives no or
 | A force push drops a revert while that rolls out. | The reverted commit shipped, although an operator held it. | The success marked it as shipped. |
 | A commit is freed while the head is bad. | The train stopped for good. | What returned was suspected, cleared and suspected again. |
 | A bad commit with a dependant is freed. | The same. | The dependant was suspected, and had no control. |
+| An outage fails a sound commit's first rounds, and a commit that needs it is bad. | The sound commit was reverted. | It had only one round without its dependants, however early. Now one follows the loss that decides the revert. |
+| A commit that was held unbuilt is freed, and conflicts with a held one. | No freed commit returns. **Open, as J1.** | The conflict shows in a later tree, and is put down to nobody. |
 | A commit ships before one that it lacked. | Its round compared unequal trees (explorer, seed 7310009). | Its parent had a commit that it lacked. |
 
 The dropped revert and the freed commits were found by a throwaway generator over the table's `world`: up to fourteen random merges, orders, reverts,
 elections and force pushes, with the promises asserted at every departure, and at the end that the sound tip is live. It played 100 histories in 50
-seconds of one core. Five failed before the mends, and three of 200 after the first of them. Teaching the explorer those orders would keep this up.
+seconds of one core. Five failed before the mends, and three of 200 after the first of them. Three hundred more found the dependant's fault, and J1 several times. Teaching the explorer those orders would keep this up.
 
 Wrong guesses: that a bad commit which mends a build is never reverted where commits are held, and that a fix which git ties to its culprit is hidden
 by one short outage. Neither is so.

@@ -51,6 +51,16 @@ func mayBeADependant(e *Entry) bool {
 	return len(e.Trial.GetLastLost().GetDependants()) > 0 && !slices.Contains(e.Trial.TriedWith, e.Id)
 }
 
+// mustLoseAloneAgain reports whether the loss that would get a commit reverted had its dependants, and no round without them has
+// followed. An earlier one may have been lost to an outage, and the fault that remains may be theirs.
+func mustLoseAloneAgain(e *Entry) bool {
+	last := e.Trial.GetLast()
+	if !e.Convicted || len(e.Trial.LastLost.Dependants) == 0 {
+		return false
+	}
+	return last.Number == e.Trial.LastLost.Number || last.Companion == e.Id && last.Outcome == api.Round_OUTCOME_VOID
+}
+
 // revertDueMs returns the fleet time from which a lost round gets a held commit reverted.
 func (b *Branch) revertDueMs(e *Entry) int64 {
 	return max(e.Trial.GetBegan().GetFleetMs()+b.RevertAfter.Milliseconds(), e.Trial.GetHeld().GetFleetMs())
@@ -106,7 +116,7 @@ func (w *walk) triedUpTo(e *Entry, reach, position uint64) bool {
 func (w *walk) untriedCompanion(e *Entry) *Entry {
 	if !e.Out {
 		return nil
-	} else if mayBeADependant(e) {
+	} else if mayBeADependant(e) || mustLoseAloneAgain(e) {
 		return e
 	}
 	for _, other := range w.line {

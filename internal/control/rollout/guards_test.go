@@ -74,3 +74,14 @@ func TestAForcePushThatDropsARollingRevertShipsNoHeldCommit(t *testing.T) {
 	w.free("slow")
 	w.wantLive("a slow b", time.Minute)
 }
+
+// An outage fails the first rounds of the sound commit, one without its dependant included. From then on only the dependant is at fault.
+func TestASoundCommitIsNotRevertedForTheFaultOfOneThatNeedsIt(t *testing.T) {
+	w := newWorld(t)
+	w.needs = map[string]string{"bad": "a"}
+	w.failsWhen(func(t tree) bool {
+		return t.hasBad() || t.has("a") && len(w.Svc().CommitByID("a").Trial.GetTriedWith()) == 0 && w.Time < 5*time.Minute
+	})
+	w.merge("a bad")
+	w.wantInTheEnd("a", "bad")
+}
