@@ -52,3 +52,12 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
   But only the old one caught a relay that waits a second for the stuck host at each goal, since the hang-up after 24 s had also bounded the whole delay. The test now sends each goal through a second relay too, which has no stuck host.
   The first may take twice as long, plus 12 s. That catches all three, and a wait of 0.7 s, as the old test does. It passed 20 runs, 20 with the race detector, and four of those at once on one core.
   The author of 539bc1a5 read that change, and finds it as strict as the first version: it keeps every check, and allows less delay wherever the goals alone take under 6 s.
+
+## Runs of CI that failed for the machine's sake, after 0.2.0
+
+- A whole run of `82e5a06d` was started while the lab's tests were still running, and just after several GB had been deleted from a disk that discards. The load was over 400. Twenty
+  tests and subtests of the one run and seven of the other failed, all but their parents within 90 s. Those that were read had fleets with no leader, or commands and verdicts that came late. Whether the processors or the disk
+  did it was not found out. The lab's tests then passed alone, unchanged.
+- `TestOnRealSocketsAndDisks` used up its two minutes under the race detector at a load of about 200. Its log shows steady progress to the end. Two runs by themselves took 19 s together.
+- The test of a program that the kernel cannot steer to was skipped on a machine with Multipath TCP off, and a skip fails CI. There it now asserts that the program is steered to. The fallback is still
+  tested without root, and on kernels that have it on.
