@@ -61,3 +61,5 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 - `TestOnRealSocketsAndDisks` used up its two minutes under the race detector at a load of about 200. Its log shows steady progress to the end. Two runs by themselves took 19 s together.
 - The test of a program that the kernel cannot steer to was skipped on a machine with Multipath TCP off, and a skip fails CI. There it now asserts that the program is steered to. The fallback is still
   tested without root, and on kernels that have it on.
+- `traffic-canaries.txtar` failed once on a quiet machine, and the test was wrong. It forbade the word "passed" in `where`, which now says of a culprit that "the branch without it passed". That shows only if
+  no poll sees the first run's failure. It and `compare-canaries.txtar` now forbid the word everywhere but in that phrase.
