@@ -162,7 +162,9 @@ func (c *company) wantNodesToRefuseShopsLogs(dir string) {
 	if fromStore == nil && !log.Receive() {
 		fromStore = log.Err()
 	}
-	_, fromRelay := client.Pinned(id, c.Of(api.Role_ROLE_RELAY)[0]).GetStatus(ctx, &api.StatusRequest{Service: "shop"})
+	relay := client.Pinned(id, c.Of(api.Role_ROLE_RELAY)[0])
+	relay.Patience = time.Minute // One attempt allows 1.5 s for the handshake. A refusal is not tried again.
+	_, fromRelay := relay.GetStatus(ctx, &api.StatusRequest{Service: "shop"})
 	for _, err := range []error{fromHost, fromStore, fromRelay} {
 		if connect.CodeOf(err) != connect.CodePermissionDenied {
 			c.t.Errorf("asking a node about shop gave %v", err)

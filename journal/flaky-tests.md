@@ -63,3 +63,5 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
   tested without root, and on kernels that have it on.
 - `traffic-canaries.txtar` failed once on a quiet machine, and the test was wrong. It forbade the word "passed" in `where`, which now says of a culprit that "the branch without it passed". That shows only if
   no poll sees the first run's failure. It and `compare-canaries.txtar` now forbid the word everywhere but in that phrase.
+- `TestOneTeamCanNeitherShipNorReadAnothersService` failed once under the race detector, at a load of 160. It asked a relay with a single attempt, which allows 1.5 s for the handshake, and so
+  timed the machine by accident. It now tries again as a real client does, and still demands a refusal.

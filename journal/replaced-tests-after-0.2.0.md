@@ -50,3 +50,10 @@ For the rewrite of blame it read the lab's checkers and scripts, but of the dele
 | `new-version` | Endings changed. | The judge. The command line of 0.2.0 cannot show a stamp's new `clockRun`, so that field is dropped from the records of upgrades. |
 
 `new-version-leads-early` tested a mixed cluster, which can no longer form. `new-version-one-by-one` upgrades the controllers in the old way, against the manual, and wants nothing lost.
+
+## A later reading, whose findings are not mended yet
+
+- `explore`'s `goesBack` does not require that the earlier rollout succeeded. An order that matches a failed one skips the rules about commits that are left out.
+- Under `going-back`, `returnedTo` is permanent and covers all stages. A secret that was rolled back is checked only at that entry, so a later rollout could bring it back unnoticed.
+- In `check/fleet/check.py`, `was_kept` never expires, and `exact_success` skips every later success of that version. The allowance for settings rollouts is granted again for each version.
+- `released/open.txtar` would pass a migrated service that reverts only after its file has been applied again.
