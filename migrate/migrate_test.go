@@ -55,7 +55,10 @@ func unpack(t *testing.T, fixture string) (dir string, controllers []string) {
 	return dir, must(filepath.Glob(dir + "/fleet/data/controller-*"))
 }
 
-func fixtures() []string { return must(filepath.Glob("../cmd/fleetwave/testdata/released/*.tar.zst")) }
+// fixtures returns those of the versions whose logs hold commands.
+func fixtures() []string {
+	return must(filepath.Glob("../cmd/fleetwave/testdata/released/0.1.*.tar.zst"))
+}
 
 type storedLog struct {
 	snapshot []byte

@@ -163,3 +163,89 @@ func TestALostBuildThatCanNoLongerBeMadeIsTriedLessAndLessOften(t *testing.T) {
 		t.Errorf("it was tried %d times in ten minutes", tries)
 	}
 }
+
+// playBuilds has some builders follow commits that come at the given seconds, and returns the longest time until a build contained one.
+func playBuilds(t *testing.T, builders int, lastTook, buildTime time.Duration, mergedAt []int) (longest time.Duration) {
+	l := statetest.New(t, 3, nil)
+	q := New(l.State, 0, func(string) bool { return false })
+	l.Merge("last")
+	l.Finish("0", &api.FinishCommitRequest{Commit: "last", Build: l.Publish("last"), TookMs: lastTook.Milliseconds()})
+	type build struct {
+		commit *api.Commit
+		ends   time.Duration
+	}
+	running, waiting := make([]build, builders), map[uint64]time.Duration{}
+	for second := 0; second <= slices.Max(mergedAt) || len(waiting) > 0; second++ {
+		if l.Time += time.Second; slices.Contains(mergedAt, second) {
+			l.Merge(fmt.Sprint("c", second))
+			waiting[l.Svc().CommitByID(l.Svc().Head).Seq] = l.Time
+		}
+		for i, b := range running {
+			switch name := fmt.Sprint(i); {
+			case b.commit == nil:
+			case l.Time >= b.ends:
+				l.Finish(name, &api.FinishCommitRequest{Commit: b.commit.Id, Build: l.Publish(b.commit.Id), TookMs: buildTime.Milliseconds()})
+				for seq, merged := range waiting {
+					if seq <= b.commit.Seq {
+						longest = max(longest, l.Time-merged)
+						delete(waiting, seq)
+					}
+				}
+			case q.ExtendClaim(l.Stamp(), name, statetest.ServiceName, b.commit.Id):
+				continue
+			}
+			running[i] = build{q.Claim(l.Stamp(), fmt.Sprint(i)).GetCommit(), l.Time + buildTime}
+		}
+	}
+	return longest
+}
+
+func TestTheNewestCommitTakesAJobOnlyIfTheLongestWaitGetsShorter(t *testing.T) {
+	const buildTime = 2 * time.Minute
+	if longest := playBuilds(t, 2, 5*time.Second, buildTime, []int{0, 3, 6, 9, 12, 15}); longest > buildTime+20*time.Second {
+		t.Errorf("in a burst a commit waited %v", longest)
+	}
+	var steady []int
+	for second := 0; second < 600; second += 6 {
+		steady = append(steady, second)
+	}
+	if longest := playBuilds(t, 2, 5*time.Second, buildTime, steady); longest > 2*buildTime {
+		t.Errorf("when what looked like a burst went on, a commit waited %v", longest)
+	}
+	for builders, want := range map[int]time.Duration{1: 2 * buildTime, 2: buildTime*3/2 + 10*time.Second} {
+		if longest := playBuilds(t, builders, buildTime, buildTime, steady); longest > want {
+			t.Errorf("with %d builders and no pause a commit waited %v", builders, longest)
+		}
+	}
+}
+
+func TestOneServicesCommitDoesNotWaitBehindAChangeToAll(t *testing.T) {
+	l := statetest.New(t, 3, nil)
+	q := New(l.State, 0, func(string) bool { return false })
+	merge := func(service, after, id string) {
+		seen := &api.ObserveCommitsRequest{After: after, Commits: []*api.Commit{{Id: id}}}
+		l.Apply(l.Index()+1, &api.Command{At: l.Stamp(), Service: service, Kind: &api.Command_ObserveCommits{ObserveCommits: seen}})
+	}
+	claim := func() *api.ClaimCommitResponse {
+		l.Time += 10 * time.Millisecond
+		return q.Claim(l.Stamp(), "builder")
+	}
+	for i := range 20 {
+		spec := proto.CloneOf(l.Svc().Spec)
+		spec.Name = fmt.Sprint("s", i)
+		l.Apply(l.Index()+1, &api.Command{At: l.Stamp(), Service: spec.Name, Kind: &api.Command_ApplyService{ApplyService: spec}})
+		merge(spec.Name, "", "all")
+	}
+	small, head := claim().Service.Name, "all"
+	var order []string
+	for _, id := range []string{"a", "b", "c"} { // Nor does the large change starve.
+		order = append(order, claim().Commit.Id)
+		merge(small, head, id)
+		head, order = id, append(order, claim().Commit.Id)
+		merge(small, head, id+"2")
+		head += "2"
+	}
+	if want := []string{"all", "a", "all", "b", "all", "c"}; !slices.Equal(order, want) {
+		t.Errorf("the commits were built in the order %q", order)
+	}
+}

@@ -85,3 +85,45 @@ func TestASoundCommitIsNotRevertedForTheFaultOfOneThatNeedsIt(t *testing.T) {
 	w.merge("a bad")
 	w.wantInTheEnd("a", "bad")
 }
+
+func TestAFixWhoseFirstBuildFailsShipsAlthoughItsParentIsBarred(t *testing.T) {
+	w := newWorld(t)
+	w.failsOn = func(h *host, t tree) bool { return t.has("heavy") && !t.has("fix") && !w.isCanary(h) }
+	w.merge("heavy")
+	w.runUntil("a bar", func() bool { return len(w.Svc().Bars) > 0 })
+	builds := 0
+	w.failsToBuild = func(tree) bool { builds++; return builds == 1 }
+	w.merge("fix")
+	w.wantLive("heavy fix", 5*time.Minute)
+}
+
+func TestACommitIsNotNamedForTheFaultOfOneThatIsRevertedLater(t *testing.T) {
+	w := newWorld(t)
+	w.failsOn = func(h *host, t tree) bool { return t.has("heavy") && !w.isCanary(h) }
+	w.watch = func() {
+		if because := w.Svc().CommitByID("a").GetCulpritBecause(); because != "" {
+			t.Fatal("a was named: ", because)
+		}
+	}
+	w.Must(&api.Command{Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "a holiday"}}})
+	w.merge("heavy a")
+	w.push(&api.Commit{Id: "revert-heavy", Reverts: []string{"heavy"}})
+	w.runFor(time.Minute)
+	w.ending(w.ship("base heavy a"))
+	w.ending(w.ship("base a"))
+	w.wantLive("a", 0)
+}
+
+func TestACommitIsNotNamedForTheFaultOfOneThatReturnsWithIt(t *testing.T) {
+	w := newWorld(t)
+	w.failsOn = func(h *host, t tree) bool { return t.has("heavy") && !w.isCanary(h) }
+	w.merge("heavy a")
+	w.hold("heavy")
+	w.wantLive("a", time.Minute)
+	w.merge("b")
+	w.free("heavy")
+	w.runUntil("a bar", func() bool { return len(w.Svc().Bars) > 0 })
+	if because := w.Svc().CommitByID("b").CulpritBecause; because != "" {
+		t.Error("b was named: ", because)
+	}
+}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"fmt"
@@ -37,6 +38,8 @@ type Host struct {
 	// Supervisor connects to a service's supervisor. It must call changed with the supervisor's state at once, after every
 	// order and at every change. That call may block, so Send must not make it. This function may make it, once.
 	Supervisor func(ctx context.Context, service string, changed func(*api.SupervisorState)) Supervisor
+	// Processor is as in Config.
+	Processor string
 	// Bind replaces an empty host in a service's listen address.
 	Bind string
 	// UsersDir records which service has which user. If it is empty, programs get no users of their own.
@@ -61,7 +64,8 @@ type Payload interface {
 	// Changed has a value when Holding may have something new to say.
 	Changed() <-chan struct{}
 	Verify(ctx context.Context, build string) error
-	Dir(build string) string
+	// Location says where the files are that have passed Verify, as in api.StartProgram.
+	Location(build string) (dir, frozen string)
 }
 
 // Memory is what the host keeps through a power cut.
@@ -104,7 +108,7 @@ func (h Host) Run(ctx context.Context) error {
 	l.driver = hostdriver.New(hostdriver.Config{
 		Env: l, Identity: h.Identity, Builds: h.Payload, Secrets: l.secrets, Renew: l.renew, Log: h.Log,
 		Entropy: cryptorand.Reader, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Processor: runtime.GOARCH, Version: h.Version, Run: rand.Uint64(), Machine: machine,
+		Processor: runtime.GOARCH, ProgramProcessor: cmp.Or(h.Processor, runtime.GOARCH), Version: h.Version, Run: rand.Uint64(), Machine: machine,
 	}, memories)
 	h.Metrics.AddRole(l.measure)
 
@@ -150,7 +154,7 @@ func (l *loop) Save(service string, memory *api.HostMemory, done func(error)) {
 	}()
 }
 
-// Note writes notes in the order in which they were made.
+// Note writes notes in the order in which they were made. The host is about to act on the note, so this waits for it, but not for long.
 func (l *loop) Note(service string, memory *api.HostMemory) {
 	earlier, done := l.noted, make(chan struct{})
 	l.noted = done
@@ -161,6 +165,9 @@ func (l *loop) Note(service string, memory *api.HostMemory) {
 		}
 		l.Memory.Note(service, memory)
 	}()
+	if notesHang := earlier != nil && !wait.Ready(earlier); !notesHang {
+		wait.SleepUnless(l.ctx, slowSave, done)
+	}
 }
 
 func (l *loop) Verify(build string, done func(ended time.Duration, err error)) {
@@ -188,7 +195,8 @@ func (s localSupervisor) Send(order *api.SupervisorOrder) {
 	if start := order.GetStart(); start != nil {
 		me, build := s.host.Identity.Node(), start.Release.Build
 		run := start.Release.GetRun()
-		start.Dir, start.Listen = s.host.Payload.Dir(build), s.bound(run.GetListen())
+		start.Dir, start.Frozen = s.host.Payload.Location(build)
+		start.Listen = s.bound(run.GetListen())
 		start.PortListens = map[string]string{}
 		for name, port := range run.GetPorts() {
 			if port.GetListen() != "" {
@@ -205,7 +213,7 @@ func (s localSupervisor) Send(order *api.SupervisorOrder) {
 		start.Secrets = s.secrets.variables(s.service, secrets)
 		maps.Copy(start.Env, map[string]string{
 			"FLEETWAVE_HOST": me.Name, "FLEETWAVE_REGION": me.Region, "FLEETWAVE_RACK": me.Rack,
-			"FLEETWAVE_SERVICE": s.service, "FLEETWAVE_BUILD": build,
+			"FLEETWAVE_SERVICE": s.service, "FLEETWAVE_BUILD": fleet.NamedBuild(start.Release),
 		})
 	}
 	s.Supervisor.Send(order)

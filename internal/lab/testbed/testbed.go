@@ -19,6 +19,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
+	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
@@ -354,24 +355,36 @@ func (b *Bed) Service(name string) *Service { return b.services[name] }
 
 // Usage returns the CPU time of all Fleetwave's processes so far, shippers included, and the highest peak memory of any
 // agent.
-func (b *Bed) Usage() (total machine.Usage) {
+func (b *Bed) Usage() machine.Usage {
+	cpu, peak := b.usage()
+	return machine.Usage{CPU: cpu.Total(), PeakRSSBytes: peak}
+}
+
+// CPUTimes returns the CPU time of each node so far, and that of the shippers.
+func (b *Bed) CPUTimes() result.CPUTimes {
+	cpu, _ := b.usage()
+	return cpu
+}
+
+func (b *Bed) usage() (cpu result.CPUTimes, agentPeakBytes int64) {
+	cpu = result.CPUTimes{}
 	Each(b.Nodes(), func(n *Node) error {
 		u := n.Usage()
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		total.CPU += u.CPU
+		cpu[n.Name] = u.CPU
 		if n.Role == scenario.Host {
-			total.PeakRSSBytes = max(total.PeakRSSBytes, u.PeakRSSBytes)
+			agentPeakBytes = max(agentPeakBytes, u.PeakRSSBytes)
 		}
 		return nil
 	})
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	total.CPU += b.shipCPU
+	cpu[result.Shippers] = b.shipCPU
 	for pid := range b.shippers {
-		total.CPU += machine.CPU(pid)
+		cpu[result.Shippers] += machine.CPU(pid)
 	}
-	return total
+	return cpu, agentPeakBytes
 }
 
 // Mark records the start of a phase, and returns its time.

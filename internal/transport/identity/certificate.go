@@ -25,11 +25,14 @@ const (
 	sessionField   = "session"
 	keySerialField = "key"
 	labelsField    = "labelled"
+	unmergedField  = "unmerged"
 )
 
 func describe(n *api.Node) *url.URL {
 	query := url.Values{}
-	for key, value := range map[string]string{"name": n.Name, "region": n.Region, "rack": n.Rack, "address": n.Address} {
+	for key, value := range map[string]string{
+		"name": n.Name, "region": n.Region, "rack": n.Rack, "address": n.Address, fleet.ProcessorLabel: n.Processor,
+	} {
 		if value != "" {
 			query.Set(key, value)
 		}
@@ -51,6 +54,9 @@ func describe(n *api.Node) *url.URL {
 		for service, role := range n.Scope.Services {
 			query.Set(scopePrefix+service, fleet.RoleName(role))
 		}
+	}
+	for _, service := range n.Unmerged {
+		query.Add(unmergedField, service)
 	}
 	if n.Session != nil {
 		query.Set(sessionField, strconv.FormatUint(uint64(n.Session.SignOuts), 10))
@@ -75,8 +81,10 @@ func PeerOf(cert *x509.Certificate) (*api.Node, error) {
 		Region:    query.Get("region"),
 		Rack:      query.Get("rack"),
 		Address:   query.Get("address"),
+		Processor: query.Get(fleet.ProcessorLabel),
 		PublicKey: key,
 		Scope:     scopeOf(query),
+		Unmerged:  query[unmergedField],
 		Session:   sessionOf(cert),
 	}
 	if query.Has("number") {

@@ -61,3 +61,9 @@ func TestTheOwnCgroupIsFoundInEachLayout(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkMarkOf(b *testing.B) {
+	for b.Loop() {
+		markOf(1)
+	}
+}

@@ -5,10 +5,13 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/fleetwave/fleetwave/internal/support/proc"
 )
 
 // Port returns a port that is free on every address, and that no other test will be given until this one ends.
@@ -49,14 +52,12 @@ func Alive(pid int) bool { return startTime(pid) != "" }
 
 // startTime returns when the living process or thread with a number started, or "" if there is none.
 func startTime(pid int) string {
-	const position = 19 // after the name, which may hold any characters
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	fields := strings.Fields(string(stat)[strings.LastIndexByte(string(stat), ')')+1:])
+	stat, err := proc.Of(pid, procfs.Proc.Stat)
 	// A zombie is shown as X while it is being reaped.
-	if len(fields) <= position || fields[0] == "Z" || fields[0] == "X" {
+	if err != nil || stat.State == "Z" || stat.State == "X" {
 		return ""
 	}
-	return fields[position]
+	return fmt.Sprint(stat.Starttime)
 }
 
 // Processes tells those that a test has seen from later ones with the same numbers. A busy machine uses each number again within

@@ -1,0 +1,1 @@
+"""The commit path: merges, builds, canaries, reverts, stages and settings."""

@@ -1,0 +1,223 @@
+package explore
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/lab/world"
+)
+
+// What a chain counts besides.
+const (
+	SingleRuns        = "single runs"
+	UnknownOutcomes   = "single runs with an unknown outcome"
+	InheritedHolds    = "holds inherited from an earlier service"
+	FollowedRollbacks = "rollbacks that followed an earlier service's"
+)
+
+// A chainChecker is a chain's Observer. It goes by the changes that each build really has, and by the programs that really start.
+// Its violations are of "order" and of "once", and of the promises that must hold for each service.
+type chainChecker struct {
+	*checker
+	c *chain
+	// admitted has the rollouts and canary runs that have been checked, and goals those that have been published.
+	admitted map[string]bool
+	goals    map[publication]*api.Goal
+	// liveAtSomeTime has the changes that have reached every stage of each service.
+	liveAtSomeTime map[string][]*commit
+	inherited      map[string]bool
+	// runs has the starts of the migration, by build, and resolved what a person has said of each rollout's.
+	runs     map[string][]*singleRun
+	resolved map[string]api.SingleRun_Result
+	// calledDone has the builds that a person has said are done.
+	calledDone       map[string]bool
+	demandsOrderBack bool
+}
+
+type publication struct {
+	service string
+	epoch   uint64
+}
+
+type singleRun struct {
+	rollout string
+	done    bool
+}
+
+func newChainChecker(c *chain) *chainChecker {
+	return &chainChecker{
+		checker: c.checker, c: c, admitted: map[string]bool{}, goals: map[publication]*api.Goal{}, liveAtSomeTime: map[string][]*commit{},
+		inherited: map[string]bool{}, runs: map[string][]*singleRun{}, resolved: map[string]api.SingleRun_Result{}, calledDone: map[string]bool{},
+	}
+}
+
+func (k *chainChecker) changesOf(release *api.Release) []*commit {
+	if release == nil {
+		return nil
+	}
+	return k.w.source.buildOf[release.Build].changes
+}
+
+func (k *chainChecker) live(service string) []*commit {
+	svc := k.c.record(service)
+	return k.changesOf(svc.StableIn(len(svc.Stages) - 1))
+}
+
+func earlierInChain(service string) []string {
+	return chainServices[:slices.Index(chainServices, service)]
+}
+
+func (k *chainChecker) Committed(cmd *api.Command, result state.Result) {
+	svc := k.c.record(cmd.Service)
+	if svc == nil {
+		return
+	}
+	k.w.note("%s: commit %T; epoch %d; rollout %q; error %v", cmd.Service, cmd.Kind, svc.Goal.Epoch, result.Rollout, result.Err)
+	if result.Err != nil {
+		return
+	}
+	if r := svc.Running(); r != nil && r.StageIndex == 0 {
+		k.checkAdmission(svc, r.Release, true)
+	}
+	for _, round := range svc.CanaryRounds {
+		for _, side := range round.Sides {
+			k.checkAdmission(svc, side.Release, false)
+		}
+	}
+	for _, e := range svc.Line() {
+		if e.HoldOrder.GetInherited() && !k.inherited[svc.Name()+e.Id] {
+			k.inherited[svc.Name()+e.Id] = true
+			k.w.counts[InheritedHolds]++
+		}
+	}
+	switch kind := cmd.Kind.(type) {
+	case *api.Command_Succeed:
+		k.liveAtSomeTime[svc.Name()] = append(k.liveAtSomeTime[svc.Name()], without(k.live(svc.Name()), k.liveAtSomeTime[svc.Name()])...)
+		if build := svc.Stable().Build; svc.RunsOnce() && !k.calledDone[build] && !slices.ContainsFunc(k.runs[build], func(r *singleRun) bool { return r.done }) {
+			k.w.violate("once", "rollout %s has succeeded, and its migration has never exited with 0", kind.Succeed.Rollout)
+		}
+	case *api.Command_PermitRun:
+		if k.w.storming && k.w.chance(0.4) {
+			k.c.strikeSoon(k.w.hostNamed[svc.SingleRun.Host])
+		}
+	case *api.Command_Fail:
+		k.checkFailure(svc, kind.Fail)
+	case *api.Command_Resolve:
+		k.resolved[kind.Resolve.Rollout] = kind.Resolve.Result
+		if kind.Resolve.Result == api.SingleRun_RESULT_DONE {
+			k.calledDone[svc.Rollout(kind.Resolve.Rollout).Release.Build] = true
+		}
+	case *api.Command_FollowRollback:
+		k.w.counts[FollowedRollbacks]++
+	}
+}
+
+// checkAdmission demands that a new rollout or canary run brings no change that an earlier service lacks. A rollout's tree may have one that
+// concerns only the earlier services, if they leave it out.
+func (k *chainChecker) checkAdmission(svc *state.Service, release *api.Release, isRollout bool) {
+	if k.admitted[release.Rollout] {
+		return
+	}
+	k.admitted[release.Rollout] = true
+	brings := without(k.changesOf(release), k.changesOf(svc.Stable()))
+	k.w.note("%s of %s is from %s without %v, and brings %v", release.Rollout, svc.Name(), release.Commit, release.Without, idsOf(brings))
+	var beside []*commit
+	if isRollout && svc.Stable() != nil {
+		tree, _ := k.w.source.buildWithout(k.w.source.commits[release.Commit], k.w.source.lookUp(release.Without))
+		beside = without(tree.changes, slices.Concat(k.changesOf(release), k.w.source.commits[svc.Stable().Commit].build.changes))
+	}
+	for _, earlier := range earlierInChain(svc.Name()) {
+		for _, change := range without(slices.Concat(brings, beside), k.live(earlier)) {
+			there := k.c.record(earlier).CommitByID(change.id)
+			leftOut := slices.Contains(beside, change) && svc.MayHold() && (there.GetHold() != nil || there.GetRevertedWith() != "")
+			if k.c.concerns(earlier, change) && !leftOut && release.Commit != "" {
+				k.w.violate("order", "%s of %s has %s, which is not live in %s", release.Rollout, svc.Name(), change.id, earlier)
+			}
+		}
+	}
+}
+
+func (k *chainChecker) checkFailure(svc *state.Service, failure *api.Fail) {
+	switch failure.Cause {
+	case api.Cause_CAUSE_RUN_UNKNOWN:
+		k.w.counts[UnknownOutcomes]++
+	case api.Cause_CAUSE_RUN_FAILED:
+		if slices.ContainsFunc(k.runs[svc.SingleRun.Build], func(r *singleRun) bool { return r.rollout == failure.Rollout && r.done }) {
+			k.w.violate("once", "the run of rollout %s exited with 0, and is said to have failed", failure.Rollout)
+		}
+	}
+}
+
+func (k *chainChecker) GoalPublished(goal *api.Goal) {
+	key := publication{goal.Service, goal.Epoch}
+	if earlier := k.goals[key]; earlier != nil && !proto.Equal(earlier, goal) {
+		k.w.violate("P10", "two different goals of %s have the epoch %d", goal.Service, goal.Epoch)
+	}
+	k.goals[key] = goal
+}
+
+func (k *chainChecker) Shown(_ *world.Term, svc *state.Service) {
+	if r := svc.Latest(); r.GetEnding() != nil {
+		k.EndingShown(r)
+	}
+}
+
+func (k *chainChecker) Ordered(*world.Supervisor, *api.SupervisorOrder) {}
+
+func (k *chainChecker) ProgramChanging(e world.ProgramEvent) {
+	release := e.Program.Release
+	k.w.note("%s: build %s of %s %v %s", e.Host.Name, fleet.Short(release.Build), e.Service, e.Change, e.Cause)
+	switch e.Change {
+	case world.Starts:
+		k.checkStart(e.Host, e.Service, release)
+	case world.IsDone:
+		runs := k.runs[release.Build]
+		runs[slices.IndexFunc(runs, func(r *singleRun) bool { return r.rollout == release.Rollout })].done = true
+	case world.TakesTraffic:
+		head := k.w.source.head
+		goesBack := k.demandsOrderBack && e.Service == backend && !slices.Contains(k.changesOf(release), head)
+		if ahead := k.hostServing(head); goesBack && ahead != nil && ahead.Labels["tier"] == frontend {
+			k.w.violate("order", "%s of %s has gone back while %s of %s still serves %s", e.Host.Name, backend, ahead.Name, frontend, head.id)
+		}
+	}
+}
+
+func (k *chainChecker) checkStart(h *world.Host, service string, release *api.Release) {
+	for _, earlier := range earlierInChain(service) {
+		for _, change := range without(k.changesOf(release), k.liveAtSomeTime[earlier]) {
+			if k.c.concerns(earlier, change) {
+				k.w.violate("order", "%s of %s starts %s, which has never been live in %s", h.Name, service, change.id, earlier)
+			}
+		}
+	}
+	// Only a release that has succeeded may be started without the goal's word, and never a migration.
+	svc := k.c.record(service)
+	succeeded := svc.Rollout(release.Rollout).GetEnding().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED
+	if fleet.Assign(svc.Goal, h.Node).Release.GetId() != release.Id && (!succeeded || service == migration) {
+		k.w.violate("P4", "%s starts build %s, which the goal of %s does not assign to it", h.Name, fleet.Short(release.Build), service)
+	}
+	if service != migration {
+		return
+	}
+	for _, earlier := range k.runs[release.Build] {
+		if earlier.rollout == release.Rollout || k.resolved[earlier.rollout] != api.SingleRun_RESULT_TO_RETRY {
+			k.w.violate("once", "%s starts the migration %s, which rollout %s has started before", h.Name, fleet.Short(release.Build), earlier.rollout)
+		}
+	}
+	k.runs[release.Build] = append(k.runs[release.Build], &singleRun{rollout: release.Rollout})
+	k.w.counts[SingleRuns]++
+}
+
+// hostServing returns a host that serves a change, of the latest service that has one, or nil.
+func (k *chainChecker) hostServing(change *commit) *host {
+	for _, h := range slices.Backward(k.w.hosts) {
+		if slices.Contains(k.changesOf(h.Serving(h.Labels["tier"]).GetRelease()), change) {
+			return h
+		}
+	}
+	return nil
+}

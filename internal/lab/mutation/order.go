@@ -1,0 +1,16 @@
+package mutation
+
+var orderBugs = []Bug{
+	{
+		Name: "ship-ahead-of-the-last-stage", Promise: "order", What: "a commit counts as live in an earlier service when its first stage has it",
+		Edits: []Edit{{"internal/control/state/awaited.go", "live: earlier.ContentsOf(liveRelease(earlier))", "live: earlier.ContentsOf(earlier.Stable())"}},
+		Check: []string{"explore", "--with", "order,stages", "--seeds", "20"},
+	},
+	{
+		Name: "run-a-migration-again", Promise: "once", What: "a new agent takes the start that was permitted to the one before it",
+		Edits: []Edit{{"internal/host/reconcile/once.go", "return run != nil && m.ticket == ticket{run.Rollout, run.Ticket}", "return run != nil"}},
+		Check: []string{"explore", "--with", "order", "--seeds", "20"},
+	},
+}
+
+func init() { Bugs = append(Bugs, orderBugs...) }
