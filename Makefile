@@ -2,9 +2,9 @@ export CGO_ENABLED ?= 0
 # With one set of flags for the package, the tests and the programs that tests build, everything is compiled only once.
 export GOFLAGS := $(shell go env GOFLAGS) -trimpath
 
-.PHONY: build deb release freeze freeze-api freeze-data breaking demo search-stack test test-slow premerge test-gitea test-all race check known-bugs planted faults lint generate docs clean
+.PHONY: build deb release freeze freeze-api freeze-data breaking demo test test-slow premerge test-gitea test-all race check known-bugs planted faults lint generate docs clean
 
-# Without git's history there is no fleetwave-migrate, which only an upgrade from 0.1.1 or before needs.
+# Without git's history there is no fleetwave-migrate, which only an upgrade from 0.2.0 or before needs.
 build:
 	go build -o bin/ ./cmd/...
 	migrate/build bin || test $$? = 3
@@ -24,12 +24,10 @@ freeze-api:
 	version=$$(deploy/release) && $(BUF) build api --exclude-source-info -o api/released/$$version.binpb
 
 # The fleet's clock is put back by ten years. So its certificates have always expired, and the test cannot come to fail for that.
-# The test's own binary could not start a container.
 freeze-data:
-	go build -buildvcs=false -o out/freeze/ ./cmd/fleetwave
-	echo -87600h >out/clock
+	mkdir -p out && echo -87600h >out/clock
 	version=$$(deploy/release) && FLEETWAVE_CLOCK_OFFSET_FILE=$(CURDIR)/out/clock \
-		go test -count=1 -timeout 30m ./cmd/fleetwave -run TestTheDataOfEveryRelease -freeze $$version -freeze-from $(CURDIR)/out/freeze
+		go test -count=1 ./cmd/fleetwave -run TestTheDataOfEveryRelease -freeze $$version
 	go test -count=1 ./cmd/fleetwave -run TestTheDataOfEveryRelease
 
 # Refuses a change to api/*.proto that would break any release.
@@ -38,10 +36,6 @@ breaking:
 
 demo: build
 	bin/fleetwave dev -- examples/hello/demo.sh
-
-# Needs haproxy and python3.
-search-stack: build
-	go run ./examples/search-stack bin/fleetwave
 
 # Most tests spend their time waiting for a fleet, so the number that run at once does not depend on the number of cores.
 # Vetting is left to lint.
@@ -75,11 +69,10 @@ PACKAGES ?= ./...
 test-all: build
 	$(TEST) $(PACKAGES)
 
-# The tests of cmd/fleetwave-lab and search-stack only drive programs that are built apart, which the detector cannot see into. Those of
+# The tests of cmd/fleetwave-lab only drive programs that are built apart, which the detector cannot see into. Those of
 # state, rollout and explore play thousands of runs in virtual time, each on a single goroutine, so it would only slow them down.
-# Every process would otherwise sleep for a second as it exits, and the scripts run thousands of commands.
 race:
-	CGO_ENABLED=1 GORACE=atexit_sleep_ms=0 $(TEST) -race $$(go list $(PACKAGES) | grep -vE '/cmd/fleetwave-lab|/search-stack|/control/(state|rollout)|/lab/explore')
+	CGO_ENABLED=1 $(TEST) -race $$(go list ./... | grep -vE '/cmd/fleetwave-lab|/control/(state|rollout)|/lab/explore')
 
 # Tests against a real Gitea. The first run builds one from its Go module, which takes some minutes.
 GITEA_VERSION = v1.27.3
@@ -95,11 +88,12 @@ $(GITEA)/gitea:
 	chmod -R u+w $(GITEA)
 	cd $(GITEA) && go build -buildvcs=false -o gitea .
 
-# Needs root. Plays every scenario of the check from outside.
+# Needs root. Runs both checks from outside, the second even if the first fails.
 # PREVIOUS is the previous version's binary, for the scenarios that upgrade from it.
 SEED ?= 1
+CHECK = bin/fleetwave --seed $(SEED) $(if $(PREVIOUS),--previous $(PREVIOUS))
 check: build
-	check/run bin/fleetwave --seed $(SEED) $(if $(PREVIOUS),--previous $(PREVIOUS))
+	check/fleet/run.py $(CHECK); fleet=$$?; check/trains/run.py $(CHECK) && exit $$fleet
 
 # Needs root. Runs the reproductions of the open bugs, which are expected to fail.
 known-bugs:

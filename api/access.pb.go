@@ -200,9 +200,7 @@ type RoleGrant struct {
 	Claims   map[string]string      `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Role     Role                   `protobuf:"varint,5,opt,name=role,proto3,enum=fleetwave.v1.Role" json:"role,omitempty"`
 	// Empty for every service, and for the fleet itself.
-	Services []string `protobuf:"bytes,6,rep,name=services,proto3" json:"services,omitempty"`
-	// With the role deploy: they may also pin refs.
-	Unmerged      bool `protobuf:"varint,1080,opt,name=unmerged,proto3" json:"unmerged,omitempty"`
+	Services      []string `protobuf:"bytes,6,rep,name=services,proto3" json:"services,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,13 +275,6 @@ func (x *RoleGrant) GetServices() []string {
 		return x.Services
 	}
 	return nil
-}
-
-func (x *RoleGrant) GetUnmerged() bool {
-	if x != nil {
-		return x.Unmerged
-	}
-	return false
 }
 
 type SetAccessRequest struct {
@@ -597,15 +588,14 @@ const file_access_proto_rawDesc = "" +
 	"\fgroups_claim\x18\a \x01(\tR\vgroupsClaim\x12\x1d\n" +
 	"\n" +
 	"session_ms\x18\b \x01(\x03R\tsessionMs\x12\x0e\n" +
-	"\x02ca\x18\t \x01(\tR\x02ca\"\xae\x02\n" +
+	"\x02ca\x18\t \x01(\tR\x02ca\"\x91\x02\n" +
 	"\tRoleGrant\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\tR\x06groups\x12;\n" +
 	"\x06claims\x18\x04 \x03(\v2#.fleetwave.v1.RoleGrant.ClaimsEntryR\x06claims\x12&\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x1a\n" +
-	"\bservices\x18\x06 \x03(\tR\bservices\x12\x1b\n" +
-	"\bunmerged\x18\xb8\b \x01(\bR\bunmerged\x1a9\n" +
+	"\bservices\x18\x06 \x03(\tR\bservices\x1a9\n" +
 	"\vClaimsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"m\n" +

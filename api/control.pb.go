@@ -27,60 +27,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// What keeps a host from getting a build sooner.
-type Bottleneck int32
-
-const (
-	Bottleneck_BOTTLENECK_UNSPECIFIED Bottleneck = 0
-	Bottleneck_BOTTLENECK_DISK        Bottleneck = 1
-	// The bytes do not arrive: its own link is slow, or that of its sources.
-	Bottleneck_BOTTLENECK_LINK      Bottleneck = 2
-	Bottleneck_BOTTLENECK_PROCESSOR Bottleneck = 3
-)
-
-// Enum value maps for Bottleneck.
-var (
-	Bottleneck_name = map[int32]string{
-		0: "BOTTLENECK_UNSPECIFIED",
-		1: "BOTTLENECK_DISK",
-		2: "BOTTLENECK_LINK",
-		3: "BOTTLENECK_PROCESSOR",
-	}
-	Bottleneck_value = map[string]int32{
-		"BOTTLENECK_UNSPECIFIED": 0,
-		"BOTTLENECK_DISK":        1,
-		"BOTTLENECK_LINK":        2,
-		"BOTTLENECK_PROCESSOR":   3,
-	}
-)
-
-func (x Bottleneck) Enum() *Bottleneck {
-	p := new(Bottleneck)
-	*p = x
-	return p
-}
-
-func (x Bottleneck) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Bottleneck) Descriptor() protoreflect.EnumDescriptor {
-	return file_control_proto_enumTypes[0].Descriptor()
-}
-
-func (Bottleneck) Type() protoreflect.EnumType {
-	return &file_control_proto_enumTypes[0]
-}
-
-func (x Bottleneck) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Bottleneck.Descriptor instead.
-func (Bottleneck) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{0}
-}
-
 type SteerRequest_Action int32
 
 const (
@@ -123,11 +69,11 @@ func (x SteerRequest_Action) String() string {
 }
 
 func (SteerRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_control_proto_enumTypes[1].Descriptor()
+	return file_control_proto_enumTypes[0].Descriptor()
 }
 
 func (SteerRequest_Action) Type() protoreflect.EnumType {
-	return &file_control_proto_enumTypes[1]
+	return &file_control_proto_enumTypes[0]
 }
 
 func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
@@ -136,7 +82,7 @@ func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SteerRequest_Action.Descriptor instead.
 func (SteerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33, 0}
+	return file_control_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -145,7 +91,6 @@ const (
 	ChangeNodeRequest_ACTION_UNSPECIFIED ChangeNodeRequest_Action = 0
 	// Takes a host out of the count, of running rollouts too. It still follows its goal.
 	ChangeNodeRequest_ACTION_EXCLUDE ChangeNodeRequest_Action = 1
-	// Counts an excluded host again, in running rollouts too.
 	ChangeNodeRequest_ACTION_INCLUDE ChangeNodeRequest_Action = 2
 	// Removes any node or operator from the fleet, and revokes its key.
 	ChangeNodeRequest_ACTION_RETIRE ChangeNodeRequest_Action = 3
@@ -155,23 +100,18 @@ const (
 	ChangeNodeRequest_ACTION_LABEL ChangeNodeRequest_Action = 5
 	// Lets a host retire itself.
 	ChangeNodeRequest_ACTION_ALLOW_LEAVE ChangeNodeRequest_Action = 6
-	// Stops a host's programs, each in its turn under its service's max_unavailable, and takes the host out of the count.
-	ChangeNodeRequest_ACTION_DRAIN   ChangeNodeRequest_Action = 1040
-	ChangeNodeRequest_ACTION_UNDRAIN ChangeNodeRequest_Action = 1041
 )
 
 // Enum value maps for ChangeNodeRequest_Action.
 var (
 	ChangeNodeRequest_Action_name = map[int32]string{
-		0:    "ACTION_UNSPECIFIED",
-		1:    "ACTION_EXCLUDE",
-		2:    "ACTION_INCLUDE",
-		3:    "ACTION_RETIRE",
-		4:    "ACTION_REVOKE",
-		5:    "ACTION_LABEL",
-		6:    "ACTION_ALLOW_LEAVE",
-		1040: "ACTION_DRAIN",
-		1041: "ACTION_UNDRAIN",
+		0: "ACTION_UNSPECIFIED",
+		1: "ACTION_EXCLUDE",
+		2: "ACTION_INCLUDE",
+		3: "ACTION_RETIRE",
+		4: "ACTION_REVOKE",
+		5: "ACTION_LABEL",
+		6: "ACTION_ALLOW_LEAVE",
 	}
 	ChangeNodeRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -181,8 +121,6 @@ var (
 		"ACTION_REVOKE":      4,
 		"ACTION_LABEL":       5,
 		"ACTION_ALLOW_LEAVE": 6,
-		"ACTION_DRAIN":       1040,
-		"ACTION_UNDRAIN":     1041,
 	}
 )
 
@@ -197,11 +135,11 @@ func (x ChangeNodeRequest_Action) String() string {
 }
 
 func (ChangeNodeRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_control_proto_enumTypes[2].Descriptor()
+	return file_control_proto_enumTypes[1].Descriptor()
 }
 
 func (ChangeNodeRequest_Action) Type() protoreflect.EnumType {
-	return &file_control_proto_enumTypes[2]
+	return &file_control_proto_enumTypes[1]
 }
 
 func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
@@ -210,7 +148,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52, 0}
+	return file_control_proto_rawDescGZIP(), []int{46, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -253,11 +191,11 @@ func (x ChangeControllerRequest_Action) String() string {
 }
 
 func (ChangeControllerRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_control_proto_enumTypes[3].Descriptor()
+	return file_control_proto_enumTypes[2].Descriptor()
 }
 
 func (ChangeControllerRequest_Action) Type() protoreflect.EnumType {
-	return &file_control_proto_enumTypes[3]
+	return &file_control_proto_enumTypes[2]
 }
 
 func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
@@ -266,7 +204,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67, 0}
+	return file_control_proto_rawDescGZIP(), []int{57, 0}
 }
 
 type Done struct {
@@ -481,9 +419,7 @@ type SetSecretRequest struct {
 	Name    string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Value   []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
 	// As in ApplyServiceRequest.
-	RollOut bool `protobuf:"varint,5,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
-	// Make a new version even if the newest has this value.
-	Again         bool `protobuf:"varint,1160,opt,name=again,proto3" json:"again,omitempty"`
+	RollOut       bool `protobuf:"varint,5,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,22 +489,13 @@ func (x *SetSecretRequest) GetRollOut() bool {
 	return false
 }
 
-func (x *SetSecretRequest) GetAgain() bool {
-	if x != nil {
-		return x.Again
-	}
-	return false
-}
-
 type SetSecretResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Absent unless the service's settings use the secret, and the service has a release.
 	PendingSettings *PendingSettings `protobuf:"bytes,2,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
-	// The newest version had this value already, so the order changed nothing.
-	Unchanged     bool `protobuf:"varint,1160,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetSecretResponse) Reset() {
@@ -613,13 +540,6 @@ func (x *SetSecretResponse) GetPendingSettings() *PendingSettings {
 		return x.PendingSettings
 	}
 	return nil
-}
-
-func (x *SetSecretResponse) GetUnchanged() bool {
-	if x != nil {
-		return x.Unchanged
-	}
-	return false
 }
 
 // One version of a secret.
@@ -1130,41 +1050,24 @@ type GetServiceResponse struct {
 	Head            string           `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
 	HostCount       uint32           `protobuf:"varint,6,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	PendingSettings *PendingSettings `protobuf:"bytes,20,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
-	// The services that come after this one, directly or not, and that have commits which it has rolled back. ListServices leaves them out.
-	FollowingRollback []string   `protobuf:"bytes,1120,rep,name=following_rollback,json=followingRollback,proto3" json:"following_rollback,omitempty"`
-	SingleRun         *SingleRun `protobuf:"bytes,1121,opt,name=single_run,json=singleRun,proto3" json:"single_run,omitempty"`
 	// Empty for a service that has no stages. The goal's stable and fallback are those of the first stage.
 	Stages []*StageStatus `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The newest 50 bars, oldest first. ListServices leaves them out.
 	Barred []*BarredBuild `protobuf:"bytes,180,rep,name=barred,proto3" json:"barred,omitempty"`
 	// The build that a new one should be uploaded against, and then the one that is likely to take its place.
 	Bases []string `protobuf:"bytes,7,rep,name=bases,proto3" json:"bases,omitempty"`
-	// The bundles among those, and among the builds of the goal.
-	Bundles []*Bundle `protobuf:"bytes,1160,rep,name=bundles,proto3" json:"bundles,omitempty"`
-	// How many of its hosts have each processor, with "" for those that have not said. ListServices leaves this out.
-	HostsByProcessor map[string]uint32 `protobuf:"bytes,1161,rep,name=hosts_by_processor,json=hostsByProcessor,proto3" json:"hosts_by_processor,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// How long ago head was last known to be the newest commit on the branch. It is absent if this leader has not been told.
 	BranchReadMsAgo *int64 `protobuf:"varint,8,opt,name=branch_read_ms_ago,json=branchReadMsAgo,proto3,oneof" json:"branch_read_ms_ago,omitempty"`
 	// If it was asked for: the ids of the known commits that are on the branch, oldest first. Each contains the one before.
 	Branch []string `protobuf:"bytes,9,rep,name=branch,proto3" json:"branch,omitempty"`
 	// With branch: the ids of the known commits that a force push has taken off it.
 	Dropped []string `protobuf:"bytes,660,rep,name=dropped,proto3" json:"dropped,omitempty"`
-	// The service file has named another branch since head was seen.
-	HeadOfOtherBranch bool `protobuf:"varint,930,opt,name=head_of_other_branch,json=headOfOtherBranch,proto3" json:"head_of_other_branch,omitempty"`
-	// The commit of the active rollout's release, if it has one.
-	RollingCommit string `protobuf:"bytes,931,opt,name=rolling_commit,json=rollingCommit,proto3" json:"rolling_commit,omitempty"`
 	// Rises with every apply that changes the service.
 	FileVersion uint32 `protobuf:"varint,680,opt,name=file_version,json=fileVersion,proto3" json:"file_version,omitempty"`
 	// What a rollback can go to, newest first. ListServices leaves them out.
 	EarlierReleases []*Release `protobuf:"bytes,580,rep,name=earlier_releases,json=earlierReleases,proto3" json:"earlier_releases,omitempty"`
-	// How long the latest and the kept releases have run, oldest first. ListServices leaves them out.
-	Lives []*Life `protobuf:"bytes,1080,rep,name=lives,proto3" json:"lives,omitempty"`
-	// The pins whose changes builders are to look for on the branch.
-	UnmergedPins []*Pin `protobuf:"bytes,1081,rep,name=unmerged_pins,json=unmergedPins,proto3" json:"unmerged_pins,omitempty"`
 	// The service gives out no goal until Keep is called.
-	AwaitsKeep bool `protobuf:"varint,581,opt,name=awaits_keep,json=awaitsKeep,proto3" json:"awaits_keep,omitempty"`
-	// Some of the commits that builders must compare with source.in_order again.
-	OrderUnknown  []*Change `protobuf:"bytes,760,rep,name=order_unknown,json=orderUnknown,proto3" json:"order_unknown,omitempty"`
+	AwaitsKeep    bool `protobuf:"varint,581,opt,name=awaits_keep,json=awaitsKeep,proto3" json:"awaits_keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1248,20 +1151,6 @@ func (x *GetServiceResponse) GetPendingSettings() *PendingSettings {
 	return nil
 }
 
-func (x *GetServiceResponse) GetFollowingRollback() []string {
-	if x != nil {
-		return x.FollowingRollback
-	}
-	return nil
-}
-
-func (x *GetServiceResponse) GetSingleRun() *SingleRun {
-	if x != nil {
-		return x.SingleRun
-	}
-	return nil
-}
-
 func (x *GetServiceResponse) GetStages() []*StageStatus {
 	if x != nil {
 		return x.Stages
@@ -1279,20 +1168,6 @@ func (x *GetServiceResponse) GetBarred() []*BarredBuild {
 func (x *GetServiceResponse) GetBases() []string {
 	if x != nil {
 		return x.Bases
-	}
-	return nil
-}
-
-func (x *GetServiceResponse) GetBundles() []*Bundle {
-	if x != nil {
-		return x.Bundles
-	}
-	return nil
-}
-
-func (x *GetServiceResponse) GetHostsByProcessor() map[string]uint32 {
-	if x != nil {
-		return x.HostsByProcessor
 	}
 	return nil
 }
@@ -1318,20 +1193,6 @@ func (x *GetServiceResponse) GetDropped() []string {
 	return nil
 }
 
-func (x *GetServiceResponse) GetHeadOfOtherBranch() bool {
-	if x != nil {
-		return x.HeadOfOtherBranch
-	}
-	return false
-}
-
-func (x *GetServiceResponse) GetRollingCommit() string {
-	if x != nil {
-		return x.RollingCommit
-	}
-	return ""
-}
-
 func (x *GetServiceResponse) GetFileVersion() uint32 {
 	if x != nil {
 		return x.FileVersion
@@ -1346,32 +1207,11 @@ func (x *GetServiceResponse) GetEarlierReleases() []*Release {
 	return nil
 }
 
-func (x *GetServiceResponse) GetLives() []*Life {
-	if x != nil {
-		return x.Lives
-	}
-	return nil
-}
-
-func (x *GetServiceResponse) GetUnmergedPins() []*Pin {
-	if x != nil {
-		return x.UnmergedPins
-	}
-	return nil
-}
-
 func (x *GetServiceResponse) GetAwaitsKeep() bool {
 	if x != nil {
 		return x.AwaitsKeep
 	}
 	return false
-}
-
-func (x *GetServiceResponse) GetOrderUnknown() []*Change {
-	if x != nil {
-		return x.OrderUnknown
-	}
-	return nil
 }
 
 type BarredBuild struct {
@@ -1667,9 +1507,7 @@ func (x *PendingSettings) GetFrozen() bool {
 }
 
 type ListServicesRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The cursor of an earlier answer. The services whose records have not changed since may then be left out.
-	ChangedSince  string `protobuf:"bytes,1200,opt,name=changed_since,json=changedSince,proto3" json:"changed_since,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1704,20 +1542,9 @@ func (*ListServicesRequest) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *ListServicesRequest) GetChangedSince() string {
-	if x != nil {
-		return x.ChangedSince
-	}
-	return ""
-}
-
 type ListServicesResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Services []*GetServiceResponse  `protobuf:"bytes,1,rep,name=services,proto3" json:"services,omitempty"`
-	// Only admins and builders get one.
-	Cursor string `protobuf:"bytes,1200,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The other services are as in the earlier answer, and none has been deleted.
-	OnlyChanged   bool `protobuf:"varint,1201,opt,name=only_changed,json=onlyChanged,proto3" json:"only_changed,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Services      []*GetServiceResponse  `protobuf:"bytes,1,rep,name=services,proto3" json:"services,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1759,20 +1586,6 @@ func (x *ListServicesResponse) GetServices() []*GetServiceResponse {
 	return nil
 }
 
-func (x *ListServicesResponse) GetCursor() string {
-	if x != nil {
-		return x.Cursor
-	}
-	return ""
-}
-
-func (x *ListServicesResponse) GetOnlyChanged() bool {
-	if x != nil {
-		return x.OnlyChanged
-	}
-	return false
-}
-
 type RegisterBuildRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Service   string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -1784,19 +1597,11 @@ type RegisterBuildRequest struct {
 	Attempt uint32 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The earlier builds that the publisher can make deltas against, best first.
 	Bases []string `protobuf:"bytes,6,rep,name=bases,proto3" json:"bases,omitempty"`
-	// The commit whose tree the build is most like, if that is not `commit`. The base is chosen near it.
-	Near string `protobuf:"bytes,1000,opt,name=near,proto3" json:"near,omitempty"`
 	// Shows that the caller has the build, and does not merely know its id: the state of SHA-256 after the manifest and before
 	// the padding, as Go marshals it. A role that is limited to some services always needs it.
 	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Deprecated: Marked as deprecated in control.proto.
-	Unproven bool `protobuf:"varint,9,opt,name=unproven,proto3" json:"unproven,omitempty"`
-	// Set if the build is a bundle. They must have been registered, and nothing is uploaded for the bundle itself.
-	Variants []*Variant `protobuf:"bytes,1160,rep,name=variants,proto3" json:"variants,omitempty"`
-	// As in Build.
-	Processor string `protobuf:"bytes,1161,opt,name=processor,proto3" json:"processor,omitempty"`
-	// Set if the build is to be a bundle's variant for this processor.
-	VariantFor    string `protobuf:"bytes,1162,opt,name=variant_for,json=variantFor,proto3" json:"variant_for,omitempty"`
+	Unproven      bool `protobuf:"varint,9,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1873,13 +1678,6 @@ func (x *RegisterBuildRequest) GetBases() []string {
 	return nil
 }
 
-func (x *RegisterBuildRequest) GetNear() string {
-	if x != nil {
-		return x.Near
-	}
-	return ""
-}
-
 func (x *RegisterBuildRequest) GetProof() []byte {
 	if x != nil {
 		return x.Proof
@@ -1895,27 +1693,6 @@ func (x *RegisterBuildRequest) GetUnproven() bool {
 	return false
 }
 
-func (x *RegisterBuildRequest) GetVariants() []*Variant {
-	if x != nil {
-		return x.Variants
-	}
-	return nil
-}
-
-func (x *RegisterBuildRequest) GetProcessor() string {
-	if x != nil {
-		return x.Processor
-	}
-	return ""
-}
-
-func (x *RegisterBuildRequest) GetVariantFor() string {
-	if x != nil {
-		return x.VariantFor
-	}
-	return ""
-}
-
 type RegisterBuildResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A signed BuildSignature.
@@ -1923,9 +1700,7 @@ type RegisterBuildResponse struct {
 	Stores    []*Node `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
 	// The build to upload against: one of the request's bases if the stores have one, and otherwise the build that the
 	// fleet holds.
-	Base string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
-	// Those of the stores that should be tried last.
-	StoresToAvoid []string `protobuf:"bytes,860,rep,name=stores_to_avoid,json=storesToAvoid,proto3" json:"stores_to_avoid,omitempty"`
+	Base          string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1979,13 +1754,6 @@ func (x *RegisterBuildResponse) GetBase() string {
 		return x.Base
 	}
 	return ""
-}
-
-func (x *RegisterBuildResponse) GetStoresToAvoid() []string {
-	if x != nil {
-		return x.StoresToAvoid
-	}
-	return nil
 }
 
 // Once signed by the fleet, this certifies that a manifest came from a builder, or from an operator who may deploy.
@@ -2042,86 +1810,6 @@ func (x *BuildSignature) GetService() string {
 	return ""
 }
 
-type GetStoresToAvoidRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetStoresToAvoidRequest) Reset() {
-	*x = GetStoresToAvoidRequest{}
-	mi := &file_control_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetStoresToAvoidRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetStoresToAvoidRequest) ProtoMessage() {}
-
-func (x *GetStoresToAvoidRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetStoresToAvoidRequest.ProtoReflect.Descriptor instead.
-func (*GetStoresToAvoidRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
-}
-
-type GetStoresToAvoidResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stores        []string               `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetStoresToAvoidResponse) Reset() {
-	*x = GetStoresToAvoidResponse{}
-	mi := &file_control_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetStoresToAvoidResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetStoresToAvoidResponse) ProtoMessage() {}
-
-func (x *GetStoresToAvoidResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetStoresToAvoidResponse.ProtoReflect.Descriptor instead.
-func (*GetStoresToAvoidResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *GetStoresToAvoidResponse) GetStores() []string {
-	if x != nil {
-		return x.Stores
-	}
-	return nil
-}
-
 type GetBuildRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A unique prefix will do, here and for rollouts and commits.
@@ -2132,7 +1820,7 @@ type GetBuildRequest struct {
 
 func (x *GetBuildRequest) Reset() {
 	*x = GetBuildRequest{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +1832,7 @@ func (x *GetBuildRequest) String() string {
 func (*GetBuildRequest) ProtoMessage() {}
 
 func (x *GetBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +1845,7 @@ func (x *GetBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBuildRequest.ProtoReflect.Descriptor instead.
 func (*GetBuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetBuildRequest) GetBuild() string {
@@ -2185,7 +1873,7 @@ type StartRolloutRequest struct {
 
 func (x *StartRolloutRequest) Reset() {
 	*x = StartRolloutRequest{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +1885,7 @@ func (x *StartRolloutRequest) String() string {
 func (*StartRolloutRequest) ProtoMessage() {}
 
 func (x *StartRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +1898,7 @@ func (x *StartRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRolloutRequest.ProtoReflect.Descriptor instead.
 func (*StartRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StartRolloutRequest) GetKey() string {
@@ -2273,7 +1961,7 @@ type GetRolloutRequest struct {
 
 func (x *GetRolloutRequest) Reset() {
 	*x = GetRolloutRequest{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +1973,7 @@ func (x *GetRolloutRequest) String() string {
 func (*GetRolloutRequest) ProtoMessage() {}
 
 func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +1986,7 @@ func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRolloutRequest.ProtoReflect.Descriptor instead.
 func (*GetRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRolloutRequest) GetRollout() string {
@@ -2326,7 +2014,7 @@ type ListRolloutsRequest struct {
 
 func (x *ListRolloutsRequest) Reset() {
 	*x = ListRolloutsRequest{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2026,7 @@ func (x *ListRolloutsRequest) String() string {
 func (*ListRolloutsRequest) ProtoMessage() {}
 
 func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2039,7 @@ func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsRequest.ProtoReflect.Descriptor instead.
 func (*ListRolloutsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRolloutsRequest) GetService() string {
@@ -2378,7 +2066,7 @@ type ListRolloutsResponse struct {
 
 func (x *ListRolloutsResponse) Reset() {
 	*x = ListRolloutsResponse{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2078,7 @@ func (x *ListRolloutsResponse) String() string {
 func (*ListRolloutsResponse) ProtoMessage() {}
 
 func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2091,7 @@ func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsResponse.ProtoReflect.Descriptor instead.
 func (*ListRolloutsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListRolloutsResponse) GetRollouts() []*Rollout {
@@ -2411,93 +2099,6 @@ func (x *ListRolloutsResponse) GetRollouts() []*Rollout {
 		return x.Rollouts
 	}
 	return nil
-}
-
-type ResolveRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
-	// The order is refused unless this is the rollout of the run that waits for it.
-	Rollout string `protobuf:"bytes,3,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	// RESULT_DONE or RESULT_TO_RETRY.
-	Result SingleRun_Result `protobuf:"varint,4,opt,name=result,proto3,enum=fleetwave.v1.SingleRun_Result" json:"result,omitempty"`
-	Reason string           `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
-	// With RESULT_DONE, for runs whose record is lost: the newest commit whose work is done.
-	Through       string `protobuf:"bytes,1340,opt,name=through,proto3" json:"through,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ResolveRequest) Reset() {
-	*x = ResolveRequest{}
-	mi := &file_control_proto_msgTypes[29]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ResolveRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ResolveRequest) ProtoMessage() {}
-
-func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
-func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
-}
-
-func (x *ResolveRequest) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
-}
-
-func (x *ResolveRequest) GetService() string {
-	if x != nil {
-		return x.Service
-	}
-	return ""
-}
-
-func (x *ResolveRequest) GetRollout() string {
-	if x != nil {
-		return x.Rollout
-	}
-	return ""
-}
-
-func (x *ResolveRequest) GetResult() SingleRun_Result {
-	if x != nil {
-		return x.Result
-	}
-	return SingleRun_RESULT_UNSPECIFIED
-}
-
-func (x *ResolveRequest) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
-func (x *ResolveRequest) GetThrough() string {
-	if x != nil {
-		return x.Through
-	}
-	return ""
 }
 
 type RollbackRequest struct {
@@ -2523,7 +2124,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2136,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2149,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RollbackRequest) GetKey() string {
@@ -2626,7 +2227,7 @@ type ApproveRequest struct {
 
 func (x *ApproveRequest) Reset() {
 	*x = ApproveRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2239,7 @@ func (x *ApproveRequest) String() string {
 func (*ApproveRequest) ProtoMessage() {}
 
 func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2252,7 @@ func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRequest.ProtoReflect.Descriptor instead.
 func (*ApproveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ApproveRequest) GetKey() string {
@@ -2716,7 +2317,7 @@ type LiftBarRequest struct {
 
 func (x *LiftBarRequest) Reset() {
 	*x = LiftBarRequest{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2329,7 @@ func (x *LiftBarRequest) String() string {
 func (*LiftBarRequest) ProtoMessage() {}
 
 func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2342,7 @@ func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftBarRequest.ProtoReflect.Descriptor instead.
 func (*LiftBarRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LiftBarRequest) GetKey() string {
@@ -2790,7 +2391,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2403,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2416,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SteerRequest) GetKey() string {
@@ -2878,7 +2479,7 @@ type GetCommitRequest struct {
 
 func (x *GetCommitRequest) Reset() {
 	*x = GetCommitRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +2491,7 @@ func (x *GetCommitRequest) String() string {
 func (*GetCommitRequest) ProtoMessage() {}
 
 func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +2504,7 @@ func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetCommitRequest) GetService() string {
@@ -2924,7 +2525,7 @@ type GetCommitResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Commit  *Commit                `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	// waiting, building, failed, built, canary, staged, rolling_out, at_gate, held, live, withdrawn, dropped, reverted or ignored.
+	// waiting, building, failed, built, canary, staged, rolling_out, at_gate, held, live, dropped, reverted or ignored.
 	Stage       string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	Explanation string `protobuf:"bytes,4,opt,name=explanation,proto3" json:"explanation,omitempty"`
 	Rollout     string `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
@@ -2939,12 +2540,6 @@ type GetCommitResponse struct {
 	TransferMs int64 `protobuf:"varint,10,opt,name=transfer_ms,json=transferMs,proto3" json:"transfer_ms,omitempty"`
 	StartMs    int64 `protobuf:"varint,11,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
 	BakeMs     int64 `protobuf:"varint,12,opt,name=bake_ms,json=bakeMs,proto3" json:"bake_ms,omitempty"`
-	// The part of queue_ms for which it waited for earlier services.
-	AfterMs int64 `protobuf:"varint,1120,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
-	// What it is waiting for there now, which may be an earlier commit.
-	Awaited *Awaited `protobuf:"bytes,1121,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// The service has run.once, so no host goes on running a commit.
-	RunsOnce bool `protobuf:"varint,1122,opt,name=runs_once,json=runsOnce,proto3" json:"runs_once,omitempty"`
 	// The commit in every other service that has it, if the request named none. The fields above are about the service in
 	// which it has fared worst, so their stage is live only if it is live everywhere.
 	Others []*GetCommitResponse `protobuf:"bytes,13,rep,name=others,proto3" json:"others,omitempty"`
@@ -2956,8 +2551,6 @@ type GetCommitResponse struct {
 	ForgeTrouble string `protobuf:"bytes,250,opt,name=forge_trouble,json=forgeTrouble,proto3" json:"forge_trouble,omitempty"`
 	// For a service that is built elsewhere: who ran `publish` for the commit.
 	PublishedBy string `protobuf:"bytes,15,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
-	// The pins that keep hosts off the branch's releases.
-	Pins []*PinStatus `protobuf:"bytes,1080,rep,name=pins,proto3" json:"pins,omitempty"`
 	// Silent hosts that may still run it, from a release that has been rolled back. They are not among live_hosts.
 	Unreturned *SomeHosts `protobuf:"bytes,680,opt,name=unreturned,proto3" json:"unreturned,omitempty"`
 	// For a commit that is live or rolling out: the earlier commits of the branch that its release lacks.
@@ -2968,7 +2561,7 @@ type GetCommitResponse struct {
 
 func (x *GetCommitResponse) Reset() {
 	*x = GetCommitResponse{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +2573,7 @@ func (x *GetCommitResponse) String() string {
 func (*GetCommitResponse) ProtoMessage() {}
 
 func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +2586,7 @@ func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetCommitResponse) GetService() string {
@@ -3094,27 +2687,6 @@ func (x *GetCommitResponse) GetBakeMs() int64 {
 	return 0
 }
 
-func (x *GetCommitResponse) GetAfterMs() int64 {
-	if x != nil {
-		return x.AfterMs
-	}
-	return 0
-}
-
-func (x *GetCommitResponse) GetAwaited() *Awaited {
-	if x != nil {
-		return x.Awaited
-	}
-	return nil
-}
-
-func (x *GetCommitResponse) GetRunsOnce() bool {
-	if x != nil {
-		return x.RunsOnce
-	}
-	return false
-}
-
 func (x *GetCommitResponse) GetOthers() []*GetCommitResponse {
 	if x != nil {
 		return x.Others
@@ -3150,13 +2722,6 @@ func (x *GetCommitResponse) GetPublishedBy() string {
 	return ""
 }
 
-func (x *GetCommitResponse) GetPins() []*PinStatus {
-	if x != nil {
-		return x.Pins
-	}
-	return nil
-}
-
 func (x *GetCommitResponse) GetUnreturned() *SomeHosts {
 	if x != nil {
 		return x.Unreturned
@@ -3187,7 +2752,7 @@ type CommitInStage struct {
 
 func (x *CommitInStage) Reset() {
 	*x = CommitInStage{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +2764,7 @@ func (x *CommitInStage) String() string {
 func (*CommitInStage) ProtoMessage() {}
 
 func (x *CommitInStage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +2777,7 @@ func (x *CommitInStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitInStage.ProtoReflect.Descriptor instead.
 func (*CommitInStage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CommitInStage) GetName() string {
@@ -3256,17 +2821,15 @@ type PublishRequest struct {
 	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	Commit  string                 `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// Either a registered build that a store has, or why there is none.
-	Build   string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
-	Failure string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
-	// In place of build: the builds for some of source.processors. The commit is built once it has one for each.
-	Variants      []*Variant `protobuf:"bytes,1160,rep,name=variants,proto3" json:"variants,omitempty"`
+	Build         string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
+	Failure       string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3278,7 +2841,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3291,7 +2854,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PublishRequest) GetKey() string {
@@ -3329,13 +2892,6 @@ func (x *PublishRequest) GetFailure() string {
 	return ""
 }
 
-func (x *PublishRequest) GetVariants() []*Variant {
-	if x != nil {
-		return x.Variants
-	}
-	return nil
-}
-
 type CommitOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3348,7 +2904,7 @@ type CommitOrder struct {
 
 func (x *CommitOrder) Reset() {
 	*x = CommitOrder{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +2916,7 @@ func (x *CommitOrder) String() string {
 func (*CommitOrder) ProtoMessage() {}
 
 func (x *CommitOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +2929,7 @@ func (x *CommitOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOrder.ProtoReflect.Descriptor instead.
 func (*CommitOrder) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CommitOrder) GetKey() string {
@@ -3415,7 +2971,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +2983,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +2996,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RebuildRequest) GetKey() string {
@@ -3478,7 +3034,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3490,7 +3046,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3503,7 +3059,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -3555,7 +3111,7 @@ type CommitTimes struct {
 
 func (x *CommitTimes) Reset() {
 	*x = CommitTimes{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3123,7 @@ func (x *CommitTimes) String() string {
 func (*CommitTimes) ProtoMessage() {}
 
 func (x *CommitTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3136,7 @@ func (x *CommitTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTimes.ProtoReflect.Descriptor instead.
 func (*CommitTimes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CommitTimes) GetQueueMs() int64 {
@@ -3630,7 +3186,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3198,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3211,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -3683,7 +3239,7 @@ type ListCanaryRunsRequest struct {
 
 func (x *ListCanaryRunsRequest) Reset() {
 	*x = ListCanaryRunsRequest{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3251,7 @@ func (x *ListCanaryRunsRequest) String() string {
 func (*ListCanaryRunsRequest) ProtoMessage() {}
 
 func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3264,7 @@ func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListCanaryRunsRequest) GetService() string {
@@ -3735,7 +3291,7 @@ type ListCanaryRunsResponse struct {
 
 func (x *ListCanaryRunsResponse) Reset() {
 	*x = ListCanaryRunsResponse{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3303,7 @@ func (x *ListCanaryRunsResponse) String() string {
 func (*ListCanaryRunsResponse) ProtoMessage() {}
 
 func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3316,7 @@ func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListCanaryRunsResponse) GetRuns() []*CanaryRun {
@@ -3790,7 +3346,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +3358,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +3371,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -3885,7 +3441,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3897,7 +3453,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3910,7 +3466,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -3925,192 +3481,6 @@ func (x *ListHostsResponse) GetTotal() uint32 {
 		return x.Total
 	}
 	return 0
-}
-
-type ListEndpointsRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	// The version of an earlier answer. If that is still true, this answer has the same version and no endpoints.
-	KnownVersion  string `protobuf:"bytes,2,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListEndpointsRequest) Reset() {
-	*x = ListEndpointsRequest{}
-	mi := &file_control_proto_msgTypes[47]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListEndpointsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListEndpointsRequest) ProtoMessage() {}
-
-func (x *ListEndpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListEndpointsRequest.ProtoReflect.Descriptor instead.
-func (*ListEndpointsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
-}
-
-func (x *ListEndpointsRequest) GetService() string {
-	if x != nil {
-		return x.Service
-	}
-	return ""
-}
-
-func (x *ListEndpointsRequest) GetKnownVersion() string {
-	if x != nil {
-		return x.KnownVersion
-	}
-	return ""
-}
-
-type ListEndpointsResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Endpoints []*Endpoint            `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
-	Version   string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
-	// Hosts may have yet to reach this leader, so an earlier answer is better than this one.
-	LeaderIsNew   bool `protobuf:"varint,3,opt,name=leader_is_new,json=leaderIsNew,proto3" json:"leader_is_new,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListEndpointsResponse) Reset() {
-	*x = ListEndpointsResponse{}
-	mi := &file_control_proto_msgTypes[48]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListEndpointsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListEndpointsResponse) ProtoMessage() {}
-
-func (x *ListEndpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListEndpointsResponse.ProtoReflect.Descriptor instead.
-func (*ListEndpointsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
-}
-
-func (x *ListEndpointsResponse) GetEndpoints() []*Endpoint {
-	if x != nil {
-		return x.Endpoints
-	}
-	return nil
-}
-
-func (x *ListEndpointsResponse) GetVersion() string {
-	if x != nil {
-		return x.Version
-	}
-	return ""
-}
-
-func (x *ListEndpointsResponse) GetLeaderIsNew() bool {
-	if x != nil {
-		return x.LeaderIsNew
-	}
-	return false
-}
-
-// A host that has not been drained, and whose program is not about to be stopped.
-type Endpoint struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
-	// The host's advertised address, with the port of run.listen.
-	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// They include region and rack.
-	Labels map[string]string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// It is not known to be healthy: its agent is silent, or its program has the traffic and does not pass its check.
-	Doubtful      bool `protobuf:"varint,4,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Endpoint) Reset() {
-	*x = Endpoint{}
-	mi := &file_control_proto_msgTypes[49]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Endpoint) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Endpoint) ProtoMessage() {}
-
-func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
-func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
-}
-
-func (x *Endpoint) GetHost() string {
-	if x != nil {
-		return x.Host
-	}
-	return ""
-}
-
-func (x *Endpoint) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *Endpoint) GetLabels() map[string]string {
-	if x != nil {
-		return x.Labels
-	}
-	return nil
-}
-
-func (x *Endpoint) GetDoubtful() bool {
-	if x != nil {
-		return x.Doubtful
-	}
-	return false
 }
 
 type HostStatus struct {
@@ -4128,7 +3498,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +3510,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +3523,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -4208,25 +3578,17 @@ type HostService struct {
 	Trouble      string                 `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// How often the release that the goal assigns has failed here, whoever was at fault. It stops rising at 20.
 	Failures uint32 `protobuf:"varint,7,opt,name=failures,proto3" json:"failures,omitempty"`
-	// The pin that assigns goal_build, if any.
-	Pin string `protobuf:"bytes,1080,opt,name=pin,proto3" json:"pin,omitempty"`
 	// Set if the host has missed a rollback deadline: the rollout that was rolled back.
 	OverdueFrom string `protobuf:"bytes,20,opt,name=overdue_from,json=overdueFrom,proto3" json:"overdue_from,omitempty"`
 	// In the last day, the host has killed a program that had not exited by the end of its drain.
-	Killed bool `protobuf:"varint,620,opt,name=killed,proto3" json:"killed,omitempty"`
-	// The host has had its turn to drain, and is to run nothing.
-	Drained bool `protobuf:"varint,1040,opt,name=drained,proto3" json:"drained,omitempty"`
-	// Set if the host is among the status's needed_replicas: the shard that needs it, such as shard=17.
-	NeededBy string `protobuf:"bytes,1041,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
-	// Its program is about to be stopped, or the host is drained and it has yet to exit.
-	Stopping      bool `protobuf:"varint,1042,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Killed        bool `protobuf:"varint,620,opt,name=killed,proto3" json:"killed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4238,7 +3600,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4251,7 +3613,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HostService) GetService() string {
@@ -4303,13 +3665,6 @@ func (x *HostService) GetFailures() uint32 {
 	return 0
 }
 
-func (x *HostService) GetPin() string {
-	if x != nil {
-		return x.Pin
-	}
-	return ""
-}
-
 func (x *HostService) GetOverdueFrom() string {
 	if x != nil {
 		return x.OverdueFrom
@@ -4324,27 +3679,6 @@ func (x *HostService) GetKilled() bool {
 	return false
 }
 
-func (x *HostService) GetDrained() bool {
-	if x != nil {
-		return x.Drained
-	}
-	return false
-}
-
-func (x *HostService) GetNeededBy() string {
-	if x != nil {
-		return x.NeededBy
-	}
-	return ""
-}
-
-func (x *HostService) GetStopping() bool {
-	if x != nil {
-		return x.Stopping
-	}
-	return false
-}
-
 type ChangeNodeRequest struct {
 	state  protoimpl.MessageState   `protogen:"open.v1"`
 	Key    string                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -4352,21 +3686,15 @@ type ChangeNodeRequest struct {
 	Action ChangeNodeRequest_Action `protobuf:"varint,3,opt,name=action,proto3,enum=fleetwave.v1.ChangeNodeRequest_Action" json:"action,omitempty"`
 	Reason string                   `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// For ACTION_LABEL.
-	SetLabels    map[string]string `protobuf:"bytes,160,rep,name=set_labels,json=setLabels,proto3" json:"set_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	RemoveLabels []string          `protobuf:"bytes,161,rep,name=remove_labels,json=removeLabels,proto3" json:"remove_labels,omitempty"`
-	// For ACTION_EXCLUDE, ACTION_DRAIN and their opposites, in place of a name: all the hosts that match now. The answer is then an empty node.
-	Hosts *Selector `protobuf:"bytes,820,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	// For ACTION_EXCLUDE: see Node.excluded_until_back. A host that is excluded already stays so.
-	UntilBack bool `protobuf:"varint,821,opt,name=until_back,json=untilBack,proto3" json:"until_back,omitempty"`
-	// For ACTION_DRAIN: if set, the drain ends by itself this long after the order.
-	ForMs         int64 `protobuf:"varint,1040,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	SetLabels     map[string]string `protobuf:"bytes,160,rep,name=set_labels,json=setLabels,proto3" json:"set_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RemoveLabels  []string          `protobuf:"bytes,161,rep,name=remove_labels,json=removeLabels,proto3" json:"remove_labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4378,7 +3706,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4391,7 +3719,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -4436,27 +3764,6 @@ func (x *ChangeNodeRequest) GetRemoveLabels() []string {
 	return nil
 }
 
-func (x *ChangeNodeRequest) GetHosts() *Selector {
-	if x != nil {
-		return x.Hosts
-	}
-	return nil
-}
-
-func (x *ChangeNodeRequest) GetUntilBack() bool {
-	if x != nil {
-		return x.UntilBack
-	}
-	return false
-}
-
-func (x *ChangeNodeRequest) GetForMs() int64 {
-	if x != nil {
-		return x.ForMs
-	}
-	return 0
-}
-
 type RevokeTokensRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -4466,7 +3773,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4478,7 +3785,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4491,7 +3798,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -4518,16 +3825,14 @@ type CreateTokenRequest struct {
 	// The most hosts that it may have in the fleet at a time. The default is 198.
 	MaxHosts uint32 `protobuf:"varint,6,opt,name=max_hosts,json=maxHosts,proto3" json:"max_hosts,omitempty"`
 	// A token for hosts needs either labels or this. Its hosts may then have any labels, and so get any secret.
-	AnyHost bool `protobuf:"varint,600,opt,name=any_host,json=anyHost,proto3" json:"any_host,omitempty"`
-	// With the role deploy: its holder may also pin refs.
-	Unmerged      bool `protobuf:"varint,1080,opt,name=unmerged,proto3" json:"unmerged,omitempty"`
+	AnyHost       bool `protobuf:"varint,600,opt,name=any_host,json=anyHost,proto3" json:"any_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4539,7 +3844,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4552,7 +3857,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -4618,13 +3923,6 @@ func (x *CreateTokenRequest) GetAnyHost() bool {
 	return false
 }
 
-func (x *CreateTokenRequest) GetUnmerged() bool {
-	if x != nil {
-		return x.Unmerged
-	}
-	return false
-}
-
 type CreateTokenResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -4635,7 +3933,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4647,7 +3945,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +3958,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -4687,7 +3985,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4699,7 +3997,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4712,7 +4010,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -4738,7 +4036,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4750,7 +4048,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4763,7 +4061,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -4783,7 +4081,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4093,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4808,7 +4106,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -4831,7 +4129,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4843,7 +4141,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4856,7 +4154,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -4887,313 +4185,6 @@ func (x *AuditRecord) GetDropped() uint32 {
 	return 0
 }
 
-type DeliveryReportRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for all.
-	Service       string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	SinceUnixMs   int64  `protobuf:"varint,2,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeliveryReportRequest) Reset() {
-	*x = DeliveryReportRequest{}
-	mi := &file_control_proto_msgTypes[60]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeliveryReportRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeliveryReportRequest) ProtoMessage() {}
-
-func (x *DeliveryReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeliveryReportRequest.ProtoReflect.Descriptor instead.
-func (*DeliveryReportRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
-}
-
-func (x *DeliveryReportRequest) GetService() string {
-	if x != nil {
-		return x.Service
-	}
-	return ""
-}
-
-func (x *DeliveryReportRequest) GetSinceUnixMs() int64 {
-	if x != nil {
-		return x.SinceUnixMs
-	}
-	return 0
-}
-
-type DeliveryReport struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The start of the first day, in UTC, that the report covers. Old days are kept by the month, so it may be weeks before the one asked for.
-	SinceUnixMs int64            `protobuf:"varint,1,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
-	Total       *DeliveryFigures `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
-	// Those that have had a rollout in that time, by name.
-	Services      []*DeliveryFigures `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeliveryReport) Reset() {
-	*x = DeliveryReport{}
-	mi := &file_control_proto_msgTypes[61]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeliveryReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeliveryReport) ProtoMessage() {}
-
-func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
-func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
-}
-
-func (x *DeliveryReport) GetSinceUnixMs() int64 {
-	if x != nil {
-		return x.SinceUnixMs
-	}
-	return 0
-}
-
-func (x *DeliveryReport) GetTotal() *DeliveryFigures {
-	if x != nil {
-		return x.Total
-	}
-	return nil
-}
-
-func (x *DeliveryReport) GetServices() []*DeliveryFigures {
-	if x != nil {
-		return x.Services
-	}
-	return nil
-}
-
-type DeliveryFigures struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	// The releases that succeeded in the last stage.
-	Deployments uint32 `protobuf:"varint,2,opt,name=deployments,proto3" json:"deployments,omitempty"`
-	// Over the days since the report's start or, if that is later, since the first that has sums.
-	DeploymentsPerDay float64 `protobuf:"fixed64,3,opt,name=deployments_per_day,json=deploymentsPerDay,proto3" json:"deployments_per_day,omitempty"`
-	// The rollbacks for a verdict or an order, before a release had succeeded in the last stage and after.
-	RolledBack uint32 `protobuf:"varint,4,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
-	Withdrawn  uint32 `protobuf:"varint,5,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	// The rollouts that ended for another cause, which says nothing of their releases.
-	Inconclusive uint32 `protobuf:"varint,6,opt,name=inconclusive,proto3" json:"inconclusive,omitempty"`
-	// (rolled_back + withdrawn) / (deployments + rolled_back), and at most 1.
-	FailureRate float64 `protobuf:"fixed64,7,opt,name=failure_rate,json=failureRate,proto3" json:"failure_rate,omitempty"`
-	// For each commit that a deployment brought: the time since it was seen on the branch.
-	LeadTime *Durations `protobuf:"bytes,8,opt,name=lead_time,json=leadTime,proto3" json:"lead_time,omitempty"`
-	// For each of those rollbacks whose release had reached a host: the time from its first wave to the rollback.
-	TimeToRestore *Durations `protobuf:"bytes,9,opt,name=time_to_restore,json=timeToRestore,proto3" json:"time_to_restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeliveryFigures) Reset() {
-	*x = DeliveryFigures{}
-	mi := &file_control_proto_msgTypes[62]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeliveryFigures) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeliveryFigures) ProtoMessage() {}
-
-func (x *DeliveryFigures) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeliveryFigures.ProtoReflect.Descriptor instead.
-func (*DeliveryFigures) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
-}
-
-func (x *DeliveryFigures) GetService() string {
-	if x != nil {
-		return x.Service
-	}
-	return ""
-}
-
-func (x *DeliveryFigures) GetDeployments() uint32 {
-	if x != nil {
-		return x.Deployments
-	}
-	return 0
-}
-
-func (x *DeliveryFigures) GetDeploymentsPerDay() float64 {
-	if x != nil {
-		return x.DeploymentsPerDay
-	}
-	return 0
-}
-
-func (x *DeliveryFigures) GetRolledBack() uint32 {
-	if x != nil {
-		return x.RolledBack
-	}
-	return 0
-}
-
-func (x *DeliveryFigures) GetWithdrawn() uint32 {
-	if x != nil {
-		return x.Withdrawn
-	}
-	return 0
-}
-
-func (x *DeliveryFigures) GetInconclusive() uint32 {
-	if x != nil {
-		return x.Inconclusive
-	}
-	return 0
-}
-
-func (x *DeliveryFigures) GetFailureRate() float64 {
-	if x != nil {
-		return x.FailureRate
-	}
-	return 0
-}
-
-func (x *DeliveryFigures) GetLeadTime() *Durations {
-	if x != nil {
-		return x.LeadTime
-	}
-	return nil
-}
-
-func (x *DeliveryFigures) GetTimeToRestore() *Durations {
-	if x != nil {
-		return x.TimeToRestore
-	}
-	return nil
-}
-
-type Durations struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Count  uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	MeanMs int64                  `protobuf:"varint,2,opt,name=mean_ms,json=meanMs,proto3" json:"mean_ms,omitempty"`
-	// These two are within a tenth of the true ones.
-	MedianMs      int64 `protobuf:"varint,3,opt,name=median_ms,json=medianMs,proto3" json:"median_ms,omitempty"`
-	P95Ms         int64 `protobuf:"varint,4,opt,name=p95_ms,json=p95Ms,proto3" json:"p95_ms,omitempty"`
-	MaxMs         int64 `protobuf:"varint,5,opt,name=max_ms,json=maxMs,proto3" json:"max_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Durations) Reset() {
-	*x = Durations{}
-	mi := &file_control_proto_msgTypes[63]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Durations) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Durations) ProtoMessage() {}
-
-func (x *Durations) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Durations.ProtoReflect.Descriptor instead.
-func (*Durations) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
-}
-
-func (x *Durations) GetCount() uint32 {
-	if x != nil {
-		return x.Count
-	}
-	return 0
-}
-
-func (x *Durations) GetMeanMs() int64 {
-	if x != nil {
-		return x.MeanMs
-	}
-	return 0
-}
-
-func (x *Durations) GetMedianMs() int64 {
-	if x != nil {
-		return x.MedianMs
-	}
-	return 0
-}
-
-func (x *Durations) GetP95Ms() int64 {
-	if x != nil {
-		return x.P95Ms
-	}
-	return 0
-}
-
-func (x *Durations) GetMaxMs() int64 {
-	if x != nil {
-		return x.MaxMs
-	}
-	return 0
-}
-
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -5202,7 +4193,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5214,7 +4205,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5227,7 +4218,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 type DescribeResponse struct {
@@ -5244,9 +4235,7 @@ type DescribeResponse struct {
 	// Set by the leader only: the relays and stores that are connected to it.
 	Linked []string `protobuf:"bytes,9,rep,name=linked,proto3" json:"linked,omitempty"`
 	// Those of them that are stores, and cannot keep builds. See Inventory.failing.
-	FailingStores []string `protobuf:"bytes,410,rep,name=failing_stores,json=failingStores,proto3" json:"failing_stores,omitempty"`
-	// Those that publishers avoid for being much slower than the others.
-	SlowStores       []string `protobuf:"bytes,860,rep,name=slow_stores,json=slowStores,proto3" json:"slow_stores,omitempty"`
+	FailingStores    []string `protobuf:"bytes,410,rep,name=failing_stores,json=failingStores,proto3" json:"failing_stores,omitempty"`
 	HostCount        uint32   `protobuf:"varint,10,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	PresentHostCount uint32   `protobuf:"varint,11,opt,name=present_host_count,json=presentHostCount,proto3" json:"present_host_count,omitempty"`
 	// The controllers that have a vote, as far as this one knows.
@@ -5280,7 +4269,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5292,7 +4281,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5305,7 +4294,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -5374,13 +4363,6 @@ func (x *DescribeResponse) GetLinked() []string {
 func (x *DescribeResponse) GetFailingStores() []string {
 	if x != nil {
 		return x.FailingStores
-	}
-	return nil
-}
-
-func (x *DescribeResponse) GetSlowStores() []string {
-	if x != nil {
-		return x.SlowStores
 	}
 	return nil
 }
@@ -5499,7 +4481,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5511,7 +4493,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5524,7 +4506,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -5546,7 +4528,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5558,7 +4540,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5571,7 +4553,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -5595,67 +4577,6 @@ func (x *ChangeControllerRequest) GetController() *Node {
 	return nil
 }
 
-type HandOverRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// The controller that is to lead. If it leads already, nothing changes. If this is empty, the leader chooses among its followers.
-	To            string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HandOverRequest) Reset() {
-	*x = HandOverRequest{}
-	mi := &file_control_proto_msgTypes[68]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HandOverRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HandOverRequest) ProtoMessage() {}
-
-func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
-func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
-}
-
-func (x *HandOverRequest) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
-}
-
-func (x *HandOverRequest) GetTo() string {
-	if x != nil {
-		return x.To
-	}
-	return ""
-}
-
-func (x *HandOverRequest) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
 type KeysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -5665,7 +4586,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5677,7 +4598,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5690,7 +4611,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -5708,7 +4629,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5720,7 +4641,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5733,7 +4654,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 type BackupPart struct {
@@ -5747,7 +4668,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5759,7 +4680,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5772,7 +4693,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -5795,7 +4716,7 @@ type KeepRequest struct {
 	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	Reason  string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The newest goal that a relay or a host has, from Goals.GetGoal. Hosts keep its stable releases, unless one of the next two is set.
-	// Either way, the builds that it lists as withdrawn are barred, but for the blameless ones.
+	// Either way, the builds that it lists as withdrawn are barred.
 	LastGoal *Signed `protobuf:"bytes,4,opt,name=last_goal,json=lastGoal,proto3" json:"last_goal,omitempty"`
 	// Hosts go to the releases that the controllers have on record.
 	Recorded bool `protobuf:"varint,5,opt,name=recorded,proto3" json:"recorded,omitempty"`
@@ -5809,7 +4730,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5821,7 +4742,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5834,7 +4755,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *KeepRequest) GetKey() string {
@@ -5896,7 +4817,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5908,7 +4829,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5921,7 +4842,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -5942,7 +4863,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5954,7 +4875,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5967,7 +4888,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -6002,7 +4923,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6014,7 +4935,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6027,7 +4948,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -6057,7 +4978,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6069,7 +4990,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6082,7 +5003,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -6125,20 +5046,12 @@ type ServiceStatus struct {
 	Build   string          `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
 	Counts  *Counts         `protobuf:"bytes,12,opt,name=counts,proto3" json:"counts,omitempty"`
 	Regions []*RegionStatus `protobuf:"bytes,13,rep,name=regions,proto3" json:"regions,omitempty"`
-	// Set if that build is a bundle.
-	Variants []*VariantStatus `protobuf:"bytes,1160,rep,name=variants,proto3" json:"variants,omitempty"`
-	Flow     *Flow            `protobuf:"bytes,14,opt,name=flow,proto3" json:"flow,omitempty"`
-	Deleted  bool             `protobuf:"varint,15,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Flow    *Flow           `protobuf:"bytes,14,opt,name=flow,proto3" json:"flow,omitempty"`
+	Deleted bool            `protobuf:"varint,15,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// Why new commits may be going unseen or unbuilt, and what to do.
 	SourceTrouble string `protobuf:"bytes,16,opt,name=source_trouble,json=sourceTrouble,proto3" json:"source_trouble,omitempty"`
 	// Set while so many of its hosts are silent that no rollout could succeed. It names them.
-	LacksHosts string `protobuf:"bytes,30,opt,name=lacks_hosts,json=lacksHosts,proto3" json:"lacks_hosts,omitempty"`
-	// As in the service's file.
-	After     []string   `protobuf:"bytes,1120,rep,name=after,proto3" json:"after,omitempty"`
-	RunsOnce  bool       `protobuf:"varint,1121,opt,name=runs_once,json=runsOnce,proto3" json:"runs_once,omitempty"`
-	SingleRun *SingleRun `protobuf:"bytes,1122,opt,name=single_run,json=singleRun,proto3" json:"single_run,omitempty"`
-	// A commit that the stable release has, although an earlier service has rolled it back. There was no release to go back to.
-	Stranded        *Awaited         `protobuf:"bytes,1123,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	LacksHosts      string           `protobuf:"bytes,30,opt,name=lacks_hosts,json=lacksHosts,proto3" json:"lacks_hosts,omitempty"`
 	PendingSettings *PendingSettings `protobuf:"bytes,40,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
 	// Absent if no host has missed a rollback deadline.
 	Overdue *OverdueHosts `protobuf:"bytes,41,opt,name=overdue,proto3" json:"overdue,omitempty"`
@@ -6177,38 +5090,20 @@ type ServiceStatus struct {
 	Unreturned *SomeHosts `protobuf:"bytes,684,opt,name=unreturned,proto3" json:"unreturned,omitempty"`
 	// The leader is so new that hosts which seem silent may only have yet to reach it.
 	LeaderIsNew bool `protobuf:"varint,685,opt,name=leader_is_new,json=leaderIsNew,proto3" json:"leader_is_new,omitempty"`
-	// The regions, and the racks of each other region, of which no host reports.
-	DarkPlaces []*DarkPlace `protobuf:"bytes,820,rep,name=dark_places,json=darkPlaces,proto3" json:"dark_places,omitempty"`
-	// The hosts that are far behind the others in the running rollout.
-	Stragglers []*Stragglers `protobuf:"bytes,821,rep,name=stragglers,proto3" json:"stragglers,omitempty"`
 	// As in GetServiceResponse. Hosts may be running other builds than this status names.
 	AwaitsKeep bool `protobuf:"varint,580,opt,name=awaits_keep,json=awaitsKeep,proto3" json:"awaits_keep,omitempty"`
 	// How many webhooks have been dropped for receivers that have yet to be told so.
 	DroppedWebhooks uint32 `protobuf:"varint,581,opt,name=dropped_webhooks,json=droppedWebhooks,proto3" json:"dropped_webhooks,omitempty"`
-	// Those that have not ended, or still have hosts.
-	Pins      []*PinStatus `protobuf:"bytes,1080,rep,name=pins,proto3" json:"pins,omitempty"`
-	AgedFault *AgedFault   `protobuf:"bytes,1081,opt,name=aged_fault,json=agedFault,proto3" json:"aged_fault,omitempty"`
 	// The commits that are left out of trains or that trains wait for, other than suspects, oldest first. There are 10 at most.
-	Held        []*Commit `protobuf:"bytes,520,rep,name=held,proto3" json:"held,omitempty"`
-	HeldCommits uint32    `protobuf:"varint,521,opt,name=held_commits,json=heldCommits,proto3" json:"held_commits,omitempty"`
-	// The build that was shipped by hand, if commits wait for a thaw because they would replace it.
-	KeptHotfix string `protobuf:"bytes,950,opt,name=kept_hotfix,json=keptHotfix,proto3" json:"kept_hotfix,omitempty"`
-	// Why builds are no longer incremental, although the source asks for that.
-	AuditFailure string `protobuf:"bytes,951,opt,name=audit_failure,json=auditFailure,proto3" json:"audit_failure,omitempty"`
-	// The members that have been drained, and those that are under such an order and wait for their turn.
-	Drained       *SomeHosts `protobuf:"bytes,1040,opt,name=drained,proto3" json:"drained,omitempty"`
-	AwaitingDrain *SomeHosts `protobuf:"bytes,1041,opt,name=awaiting_drain,json=awaitingDrain,proto3" json:"awaiting_drain,omitempty"`
-	// The hosts that are due to switch or to drain, and get no turn because their shard would keep too few healthy replicas.
-	NeededReplicas *SomeHosts `protobuf:"bytes,1042,opt,name=needed_replicas,json=neededReplicas,proto3" json:"needed_replicas,omitempty"`
-	// Over half of the members are pinned or drained, so the train waits.
-	MostlySetAside bool `protobuf:"varint,1043,opt,name=mostly_set_aside,json=mostlySetAside,proto3" json:"mostly_set_aside,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Held          []*Commit `protobuf:"bytes,520,rep,name=held,proto3" json:"held,omitempty"`
+	HeldCommits   uint32    `protobuf:"varint,521,opt,name=held_commits,json=heldCommits,proto3" json:"held_commits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6220,7 +5115,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6233,7 +5128,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -6327,13 +5222,6 @@ func (x *ServiceStatus) GetRegions() []*RegionStatus {
 	return nil
 }
 
-func (x *ServiceStatus) GetVariants() []*VariantStatus {
-	if x != nil {
-		return x.Variants
-	}
-	return nil
-}
-
 func (x *ServiceStatus) GetFlow() *Flow {
 	if x != nil {
 		return x.Flow
@@ -6360,34 +5248,6 @@ func (x *ServiceStatus) GetLacksHosts() string {
 		return x.LacksHosts
 	}
 	return ""
-}
-
-func (x *ServiceStatus) GetAfter() []string {
-	if x != nil {
-		return x.After
-	}
-	return nil
-}
-
-func (x *ServiceStatus) GetRunsOnce() bool {
-	if x != nil {
-		return x.RunsOnce
-	}
-	return false
-}
-
-func (x *ServiceStatus) GetSingleRun() *SingleRun {
-	if x != nil {
-		return x.SingleRun
-	}
-	return nil
-}
-
-func (x *ServiceStatus) GetStranded() *Awaited {
-	if x != nil {
-		return x.Stranded
-	}
-	return nil
 }
 
 func (x *ServiceStatus) GetPendingSettings() *PendingSettings {
@@ -6530,20 +5390,6 @@ func (x *ServiceStatus) GetLeaderIsNew() bool {
 	return false
 }
 
-func (x *ServiceStatus) GetDarkPlaces() []*DarkPlace {
-	if x != nil {
-		return x.DarkPlaces
-	}
-	return nil
-}
-
-func (x *ServiceStatus) GetStragglers() []*Stragglers {
-	if x != nil {
-		return x.Stragglers
-	}
-	return nil
-}
-
 func (x *ServiceStatus) GetAwaitsKeep() bool {
 	if x != nil {
 		return x.AwaitsKeep
@@ -6558,20 +5404,6 @@ func (x *ServiceStatus) GetDroppedWebhooks() uint32 {
 	return 0
 }
 
-func (x *ServiceStatus) GetPins() []*PinStatus {
-	if x != nil {
-		return x.Pins
-	}
-	return nil
-}
-
-func (x *ServiceStatus) GetAgedFault() *AgedFault {
-	if x != nil {
-		return x.AgedFault
-	}
-	return nil
-}
-
 func (x *ServiceStatus) GetHeld() []*Commit {
 	if x != nil {
 		return x.Held
@@ -6584,172 +5416,6 @@ func (x *ServiceStatus) GetHeldCommits() uint32 {
 		return x.HeldCommits
 	}
 	return 0
-}
-
-func (x *ServiceStatus) GetKeptHotfix() string {
-	if x != nil {
-		return x.KeptHotfix
-	}
-	return ""
-}
-
-func (x *ServiceStatus) GetAuditFailure() string {
-	if x != nil {
-		return x.AuditFailure
-	}
-	return ""
-}
-
-func (x *ServiceStatus) GetDrained() *SomeHosts {
-	if x != nil {
-		return x.Drained
-	}
-	return nil
-}
-
-func (x *ServiceStatus) GetAwaitingDrain() *SomeHosts {
-	if x != nil {
-		return x.AwaitingDrain
-	}
-	return nil
-}
-
-func (x *ServiceStatus) GetNeededReplicas() *SomeHosts {
-	if x != nil {
-		return x.NeededReplicas
-	}
-	return nil
-}
-
-func (x *ServiceStatus) GetMostlySetAside() bool {
-	if x != nil {
-		return x.MostlySetAside
-	}
-	return false
-}
-
-type DarkPlace struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	// Picks its hosts, as in "region=eu-west" or "region=eu-west rack=r1,r2".
-	Selector string `protobuf:"bytes,2,opt,name=selector,proto3" json:"selector,omitempty"`
-	// How many of them count for the service.
-	Hosts         uint32 `protobuf:"varint,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DarkPlace) Reset() {
-	*x = DarkPlace{}
-	mi := &file_control_proto_msgTypes[78]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DarkPlace) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DarkPlace) ProtoMessage() {}
-
-func (x *DarkPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DarkPlace.ProtoReflect.Descriptor instead.
-func (*DarkPlace) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
-}
-
-func (x *DarkPlace) GetRegion() string {
-	if x != nil {
-		return x.Region
-	}
-	return ""
-}
-
-func (x *DarkPlace) GetSelector() string {
-	if x != nil {
-		return x.Selector
-	}
-	return ""
-}
-
-func (x *DarkPlace) GetHosts() uint32 {
-	if x != nil {
-		return x.Hosts
-	}
-	return 0
-}
-
-type Stragglers struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Hosts *SomeHosts             `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	// By their own account. It is unspecified if they do not say.
-	Bottleneck Bottleneck `protobuf:"varint,2,opt,name=bottleneck,proto3,enum=fleetwave.v1.Bottleneck" json:"bottleneck,omitempty"`
-	// The rule ignore_slow has taken them out of the count.
-	Ignored       bool `protobuf:"varint,3,opt,name=ignored,proto3" json:"ignored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Stragglers) Reset() {
-	*x = Stragglers{}
-	mi := &file_control_proto_msgTypes[79]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Stragglers) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Stragglers) ProtoMessage() {}
-
-func (x *Stragglers) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Stragglers.ProtoReflect.Descriptor instead.
-func (*Stragglers) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
-}
-
-func (x *Stragglers) GetHosts() *SomeHosts {
-	if x != nil {
-		return x.Hosts
-	}
-	return nil
-}
-
-func (x *Stragglers) GetBottleneck() Bottleneck {
-	if x != nil {
-		return x.Bottleneck
-	}
-	return Bottleneck_BOTTLENECK_UNSPECIFIED
-}
-
-func (x *Stragglers) GetIgnored() bool {
-	if x != nil {
-		return x.Ignored
-	}
-	return false
 }
 
 // Whether a service is up, whichever releases its hosts run. It is about the hosts that count, in every stage.
@@ -6773,7 +5439,7 @@ type ServiceHealth struct {
 
 func (x *ServiceHealth) Reset() {
 	*x = ServiceHealth{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6785,7 +5451,7 @@ func (x *ServiceHealth) String() string {
 func (*ServiceHealth) ProtoMessage() {}
 
 func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6798,7 +5464,7 @@ func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHealth.ProtoReflect.Descriptor instead.
 func (*ServiceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ServiceHealth) GetHosts() uint32 {
@@ -6871,7 +5537,7 @@ type KeptPrograms struct {
 
 func (x *KeptPrograms) Reset() {
 	*x = KeptPrograms{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6883,7 +5549,7 @@ func (x *KeptPrograms) String() string {
 func (*KeptPrograms) ProtoMessage() {}
 
 func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6896,7 +5562,7 @@ func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPrograms.ProtoReflect.Descriptor instead.
 func (*KeptPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *KeptPrograms) GetHosts() *SomeHosts {
@@ -6938,7 +5604,7 @@ type OldPrograms struct {
 
 func (x *OldPrograms) Reset() {
 	*x = OldPrograms{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6950,7 +5616,7 @@ func (x *OldPrograms) String() string {
 func (*OldPrograms) ProtoMessage() {}
 
 func (x *OldPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6963,7 +5629,7 @@ func (x *OldPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldPrograms.ProtoReflect.Descriptor instead.
 func (*OldPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *OldPrograms) GetKilled() *SomeHosts {
@@ -7012,7 +5678,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7024,7 +5690,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7037,7 +5703,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -7072,7 +5738,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7084,7 +5750,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7097,7 +5763,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *StageStatus) GetName() string {
@@ -7169,7 +5835,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7181,7 +5847,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7194,7 +5860,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -7273,7 +5939,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7285,7 +5951,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7298,7 +5964,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -7344,7 +6010,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7356,7 +6022,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7369,7 +6035,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -7416,7 +6082,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7428,7 +6094,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7441,7 +6107,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -7505,7 +6171,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7517,7 +6183,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7530,7 +6196,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -7561,59 +6227,6 @@ func (x *RegionStatus) GetRacks() []*RackStatus {
 	return nil
 }
 
-type VariantStatus struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Variant *Variant               `protobuf:"bytes,1,opt,name=variant,proto3" json:"variant,omitempty"`
-	// About the hosts that have its processor.
-	Counts        *Counts `protobuf:"bytes,2,opt,name=counts,proto3" json:"counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *VariantStatus) Reset() {
-	*x = VariantStatus{}
-	mi := &file_control_proto_msgTypes[90]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *VariantStatus) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*VariantStatus) ProtoMessage() {}
-
-func (x *VariantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use VariantStatus.ProtoReflect.Descriptor instead.
-func (*VariantStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
-}
-
-func (x *VariantStatus) GetVariant() *Variant {
-	if x != nil {
-		return x.Variant
-	}
-	return nil
-}
-
-func (x *VariantStatus) GetCounts() *Counts {
-	if x != nil {
-		return x.Counts
-	}
-	return nil
-}
-
 type RackStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rack          string                 `protobuf:"bytes,1,opt,name=rack,proto3" json:"rack,omitempty"`
@@ -7624,7 +6237,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7636,7 +6249,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7649,7 +6262,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -7674,19 +6287,17 @@ type Flow struct {
 	// Plain bytes of the build that are on disk.
 	DoneBytes int64 `protobuf:"varint,3,opt,name=done_bytes,json=doneBytes,proto3" json:"done_bytes,omitempty"`
 	// Bytes received, by source.
-	RackBytes   int64 `protobuf:"varint,4,opt,name=rack_bytes,json=rackBytes,proto3" json:"rack_bytes,omitempty"`
-	RegionBytes int64 `protobuf:"varint,5,opt,name=region_bytes,json=regionBytes,proto3" json:"region_bytes,omitempty"`
-	WanBytes    int64 `protobuf:"varint,6,opt,name=wan_bytes,json=wanBytes,proto3" json:"wan_bytes,omitempty"`
-	StoreBytes  int64 `protobuf:"varint,7,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
-	// On a host only: what any work on the build is waiting for at this instant.
-	WaitsFor      Bottleneck `protobuf:"varint,820,opt,name=waits_for,json=waitsFor,proto3,enum=fleetwave.v1.Bottleneck" json:"waits_for,omitempty"`
+	RackBytes     int64 `protobuf:"varint,4,opt,name=rack_bytes,json=rackBytes,proto3" json:"rack_bytes,omitempty"`
+	RegionBytes   int64 `protobuf:"varint,5,opt,name=region_bytes,json=regionBytes,proto3" json:"region_bytes,omitempty"`
+	WanBytes      int64 `protobuf:"varint,6,opt,name=wan_bytes,json=wanBytes,proto3" json:"wan_bytes,omitempty"`
+	StoreBytes    int64 `protobuf:"varint,7,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7698,7 +6309,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7711,7 +6322,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{92}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Flow) GetBuild() string {
@@ -7763,13 +6374,6 @@ func (x *Flow) GetStoreBytes() int64 {
 	return 0
 }
 
-func (x *Flow) GetWaitsFor() Bottleneck {
-	if x != nil {
-		return x.WaitsFor
-	}
-	return Bottleneck_BOTTLENECK_UNSPECIFIED
-}
-
 type EnrolRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	TokenSecret []byte                 `protobuf:"bytes,1,opt,name=token_secret,json=tokenSecret,proto3" json:"token_secret,omitempty"`
@@ -7783,7 +6387,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7795,7 +6399,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7808,7 +6412,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{93}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -7835,16 +6439,14 @@ func (x *EnrolRequest) GetSignature() []byte {
 type RenewRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty to keep the present one.
-	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	// The same for Node.processor.
-	Processor     string `protobuf:"bytes,1160,opt,name=processor,proto3" json:"processor,omitempty"`
+	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7856,7 +6458,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7869,19 +6471,12 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{94}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *RenewRequest) GetAddress() string {
 	if x != nil {
 		return x.Address
-	}
-	return ""
-}
-
-func (x *RenewRequest) GetProcessor() string {
-	if x != nil {
-		return x.Processor
 	}
 	return ""
 }
@@ -7899,7 +6494,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7911,7 +6506,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7924,7 +6519,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{95}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -7956,7 +6551,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7968,7 +6563,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7981,7 +6576,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{96}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 type GetRosterRequest struct {
@@ -7992,7 +6587,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8004,7 +6599,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8017,7 +6612,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{97}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 type ObserveCommitsRequest struct {
@@ -8027,25 +6622,15 @@ type ObserveCommitsRequest struct {
 	// Oldest first, with id, subject, author, merged, merged_commits, reverts and ignored.
 	Commits []*Commit `protobuf:"bytes,3,rep,name=commits,proto3" json:"commits,omitempty"`
 	// The branch was rewritten: known commits after `fork` (all of them, if it is empty or unknown) are no longer on it.
-	Rewritten bool   `protobuf:"varint,4,opt,name=rewritten,proto3" json:"rewritten,omitempty"`
-	Fork      string `protobuf:"bytes,5,opt,name=fork,proto3" json:"fork,omitempty"`
-	// If this is set, the report is refused unless the service's goal still has this epoch.
-	IfEpoch uint64 `protobuf:"varint,930,opt,name=if_epoch,json=ifEpoch,proto3" json:"if_epoch,omitempty"`
-	// By pin: the known commit that has brought its change to the branch.
-	MergedPins map[string]string `protobuf:"bytes,1080,rep,name=merged_pins,json=mergedPins,proto3" json:"merged_pins,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// For those of these pins whose change came in several commits: the id and the merged_parts.
-	MergedInParts []*Pin `protobuf:"bytes,1340,rep,name=merged_in_parts,json=mergedInParts,proto3" json:"merged_in_parts,omitempty"`
-	// The version of the service file whose paths the builder went by. The request is refused if there is a newer one.
-	FileVersion *uint32 `protobuf:"varint,760,opt,name=file_version,json=fileVersion,proto3,oneof" json:"file_version,omitempty"`
-	// For known commits whose order was unknown, by id: whether each changes a file under source.in_order.
-	InOrder       map[string]bool `protobuf:"bytes,761,rep,name=in_order,json=inOrder,proto3" json:"in_order,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Rewritten     bool   `protobuf:"varint,4,opt,name=rewritten,proto3" json:"rewritten,omitempty"`
+	Fork          string `protobuf:"bytes,5,opt,name=fork,proto3" json:"fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8057,7 +6642,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8070,7 +6655,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{98}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -8108,41 +6693,6 @@ func (x *ObserveCommitsRequest) GetFork() string {
 	return ""
 }
 
-func (x *ObserveCommitsRequest) GetIfEpoch() uint64 {
-	if x != nil {
-		return x.IfEpoch
-	}
-	return 0
-}
-
-func (x *ObserveCommitsRequest) GetMergedPins() map[string]string {
-	if x != nil {
-		return x.MergedPins
-	}
-	return nil
-}
-
-func (x *ObserveCommitsRequest) GetMergedInParts() []*Pin {
-	if x != nil {
-		return x.MergedInParts
-	}
-	return nil
-}
-
-func (x *ObserveCommitsRequest) GetFileVersion() uint32 {
-	if x != nil && x.FileVersion != nil {
-		return *x.FileVersion
-	}
-	return 0
-}
-
-func (x *ObserveCommitsRequest) GetInOrder() map[string]bool {
-	if x != nil {
-		return x.InOrder
-	}
-	return nil
-}
-
 type ClaimCommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The services whose branch this builder cannot follow at present, and why.
@@ -8161,7 +6711,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8173,7 +6723,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8186,7 +6736,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{99}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -8239,7 +6789,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8251,7 +6801,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8264,7 +6814,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{100}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Setback) GetCommit() string {
@@ -8312,24 +6862,14 @@ type ClaimCommitResponse struct {
 	// What is to be built. For a round it is a later position than the commit's own.
 	Tree *Tree `protobuf:"bytes,520,opt,name=tree,proto3" json:"tree,omitempty"`
 	// Names the claim: the commit, and its tree or its round.
-	Job string `protobuf:"bytes,521,opt,name=job,proto3" json:"job,omitempty"`
-	// For a service with source.processors: the one that this job builds for.
-	Processor string `protobuf:"bytes,1160,opt,name=processor,proto3" json:"processor,omitempty"`
-	// The job must take nothing from the cache that builders share.
-	WithoutSharedCache bool `protobuf:"varint,950,opt,name=without_shared_cache,json=withoutSharedCache,proto3" json:"without_shared_cache,omitempty"`
-	// The job may start in the tree that an earlier build has left.
-	MayBeIncremental bool `protobuf:"varint,951,opt,name=may_be_incremental,json=mayBeIncremental,proto3" json:"may_be_incremental,omitempty"`
-	// If this is set, the job is an audit, and has no claim to extend: build the tree clean, and compare the output with this build.
-	AuditOf string `protobuf:"bytes,952,opt,name=audit_of,json=auditOf,proto3" json:"audit_of,omitempty"`
-	// For a probe: the changes between the tree and the commit, and then the commit's own. That is applied to the tree, with those that it needs.
-	Probe         []*Change `protobuf:"bytes,760,rep,name=probe,proto3" json:"probe,omitempty"`
+	Job           string `protobuf:"bytes,521,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8341,7 +6881,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8354,7 +6894,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{101}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -8421,41 +6961,6 @@ func (x *ClaimCommitResponse) GetJob() string {
 	return ""
 }
 
-func (x *ClaimCommitResponse) GetProcessor() string {
-	if x != nil {
-		return x.Processor
-	}
-	return ""
-}
-
-func (x *ClaimCommitResponse) GetWithoutSharedCache() bool {
-	if x != nil {
-		return x.WithoutSharedCache
-	}
-	return false
-}
-
-func (x *ClaimCommitResponse) GetMayBeIncremental() bool {
-	if x != nil {
-		return x.MayBeIncremental
-	}
-	return false
-}
-
-func (x *ClaimCommitResponse) GetAuditOf() string {
-	if x != nil {
-		return x.AuditOf
-	}
-	return ""
-}
-
-func (x *ClaimCommitResponse) GetProbe() []*Change {
-	if x != nil {
-		return x.Probe
-	}
-	return nil
-}
-
 // What one commit did to a branch.
 type Change struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -8468,7 +6973,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8480,7 +6985,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8493,7 +6998,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{102}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Change) GetCommit() string {
@@ -8520,7 +7025,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[103]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8532,7 +7037,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[103]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8545,7 +7050,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{103}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -8585,7 +7090,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[104]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8597,7 +7102,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[104]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8610,7 +7115,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{104}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -8721,7 +7226,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[105]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8733,7 +7238,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[105]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8746,7 +7251,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{105}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -8825,7 +7330,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[106]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8837,7 +7342,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[106]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8850,7 +7355,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{106}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -8909,7 +7414,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[107]
+	mi := &file_control_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8921,7 +7426,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[107]
+	mi := &file_control_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8934,7 +7439,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{107}
+	return file_control_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -8978,25 +7483,13 @@ type FinishCommitRequest struct {
 	Job string `protobuf:"bytes,520,opt,name=job,proto3" json:"job,omitempty"`
 	// With conflicts: the commits that could not be taken out.
 	ConflictsWith []string `protobuf:"bytes,521,rep,name=conflicts_with,json=conflictsWith,proto3" json:"conflicts_with,omitempty"`
-	// The build started in the tree of an earlier one, and no clean build has confirmed it.
-	Incremental bool `protobuf:"varint,950,opt,name=incremental,proto3" json:"incremental,omitempty"`
-	// For an audit: the build that it was about, and how the clean one differs, if it does.
-	AuditOf      string `protobuf:"bytes,952,opt,name=audit_of,json=auditOf,proto3" json:"audit_of,omitempty"`
-	AuditFailure string `protobuf:"bytes,951,opt,name=audit_failure,json=auditFailure,proto3" json:"audit_failure,omitempty"`
-	// For a pin's job: what its ref pointed to. The field base then has the newest commit of the branch that this contains.
-	RefCommit string `protobuf:"bytes,1080,opt,name=ref_commit,json=refCommit,proto3" json:"ref_commit,omitempty"`
-	// With a team's own CI, in place of any result: the commits that were pushed as branches, the tree's and then its control's.
-	Pushed []string `protobuf:"bytes,760,rep,name=pushed,proto3" json:"pushed,omitempty"`
-	// For a probe: the position of its base, and the earlier commits that had to be applied with it.
-	Base          string   `protobuf:"bytes,761,opt,name=base,proto3" json:"base,omitempty"`
-	With          []string `protobuf:"bytes,762,rep,name=with,proto3" json:"with,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[108]
+	mi := &file_control_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9008,7 +7501,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[108]
+	mi := &file_control_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9021,7 +7514,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{108}
+	return file_control_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -9123,61 +7616,11 @@ func (x *FinishCommitRequest) GetConflictsWith() []string {
 	return nil
 }
 
-func (x *FinishCommitRequest) GetIncremental() bool {
-	if x != nil {
-		return x.Incremental
-	}
-	return false
-}
-
-func (x *FinishCommitRequest) GetAuditOf() string {
-	if x != nil {
-		return x.AuditOf
-	}
-	return ""
-}
-
-func (x *FinishCommitRequest) GetAuditFailure() string {
-	if x != nil {
-		return x.AuditFailure
-	}
-	return ""
-}
-
-func (x *FinishCommitRequest) GetRefCommit() string {
-	if x != nil {
-		return x.RefCommit
-	}
-	return ""
-}
-
-func (x *FinishCommitRequest) GetPushed() []string {
-	if x != nil {
-		return x.Pushed
-	}
-	return nil
-}
-
-func (x *FinishCommitRequest) GetBase() string {
-	if x != nil {
-		return x.Base
-	}
-	return ""
-}
-
-func (x *FinishCommitRequest) GetWith() []string {
-	if x != nil {
-		return x.With
-	}
-	return nil
-}
-
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\vfleet.proto\x1a\n" +
-	"pins.proto\"\x06\n" +
+	"\rcontrol.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\vfleet.proto\"\x06\n" +
 	"\x04Done\"\xfc\x01\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
@@ -9194,18 +7637,16 @@ const file_control_proto_rawDesc = "" +
 	"\rbarred_builds\x18\n" +
 	" \x03(\tR\fbarredBuilds\x126\n" +
 	"\x17settings_withdrawn_with\x18\v \x01(\tR\x15settingsWithdrawnWith\x12H\n" +
-	"\x10pending_settings\x18Z \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"\x9a\x01\n" +
+	"\x10pending_settings\x18Z \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"\x83\x01\n" +
 	"\x10SetSecretRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x19\n" +
-	"\broll_out\x18\x05 \x01(\bR\arollOut\x12\x15\n" +
-	"\x05again\x18\x88\t \x01(\bR\x05again\"\x96\x01\n" +
+	"\broll_out\x18\x05 \x01(\bR\arollOut\"w\n" +
 	"\x11SetSecretResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12H\n" +
-	"\x10pending_settings\x18\x02 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x12\x1d\n" +
-	"\tunchanged\x18\x88\t \x01(\bR\tunchanged\"\x94\x02\n" +
+	"\x10pending_settings\x18\x02 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"\x94\x02\n" +
 	"\x06Secret\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -9246,7 +7687,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\xff\t\n" +
+	"withBranch\"\xbf\x05\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -9255,30 +7696,17 @@ const file_control_proto_rawDesc = "" +
 	"\x04head\x18\x05 \x01(\tR\x04head\x12\x1d\n" +
 	"\n" +
 	"host_count\x18\x06 \x01(\rR\thostCount\x12H\n" +
-	"\x10pending_settings\x18\x14 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x12.\n" +
-	"\x12following_rollback\x18\xe0\b \x03(\tR\x11followingRollback\x127\n" +
-	"\n" +
-	"single_run\x18\xe1\b \x01(\v2\x17.fleetwave.v1.SingleRunR\tsingleRun\x122\n" +
+	"\x10pending_settings\x18\x14 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x122\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageStatusR\x06stages\x122\n" +
 	"\x06barred\x18\xb4\x01 \x03(\v2\x19.fleetwave.v1.BarredBuildR\x06barred\x12\x14\n" +
-	"\x05bases\x18\a \x03(\tR\x05bases\x12/\n" +
-	"\abundles\x18\x88\t \x03(\v2\x14.fleetwave.v1.BundleR\abundles\x12e\n" +
-	"\x12hosts_by_processor\x18\x89\t \x03(\v26.fleetwave.v1.GetServiceResponse.HostsByProcessorEntryR\x10hostsByProcessor\x120\n" +
+	"\x05bases\x18\a \x03(\tR\x05bases\x120\n" +
 	"\x12branch_read_ms_ago\x18\b \x01(\x03H\x00R\x0fbranchReadMsAgo\x88\x01\x01\x12\x16\n" +
 	"\x06branch\x18\t \x03(\tR\x06branch\x12\x19\n" +
-	"\adropped\x18\x94\x05 \x03(\tR\adropped\x120\n" +
-	"\x14head_of_other_branch\x18\xa2\a \x01(\bR\x11headOfOtherBranch\x12&\n" +
-	"\x0erolling_commit\x18\xa3\a \x01(\tR\rrollingCommit\x12\"\n" +
+	"\adropped\x18\x94\x05 \x03(\tR\adropped\x12\"\n" +
 	"\ffile_version\x18\xa8\x05 \x01(\rR\vfileVersion\x12A\n" +
-	"\x10earlier_releases\x18\xc4\x04 \x03(\v2\x15.fleetwave.v1.ReleaseR\x0fearlierReleases\x12)\n" +
-	"\x05lives\x18\xb8\b \x03(\v2\x12.fleetwave.v1.LifeR\x05lives\x127\n" +
-	"\runmerged_pins\x18\xb9\b \x03(\v2\x11.fleetwave.v1.PinR\funmergedPins\x12 \n" +
+	"\x10earlier_releases\x18\xc4\x04 \x03(\v2\x15.fleetwave.v1.ReleaseR\x0fearlierReleases\x12 \n" +
 	"\vawaits_keep\x18\xc5\x04 \x01(\bR\n" +
-	"awaitsKeep\x12:\n" +
-	"\rorder_unknown\x18\xf8\x05 \x03(\v2\x14.fleetwave.v1.ChangeR\forderUnknown\x1aC\n" +
-	"\x15HostsByProcessorEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x15\n" +
+	"awaitsKeepB\x15\n" +
 	"\x13_branch_read_ms_ago\"p\n" +
 	"\vBarredBuild\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
@@ -9305,13 +7733,10 @@ const file_control_proto_rawDesc = "" +
 	"\broll_out\x18\x04 \x01(\bR\arollOut\x12\x1a\n" +
 	"\brejected\x18\x05 \x03(\tR\brejected\x12)\n" +
 	"\x10rejected_secrets\x18\x06 \x03(\tR\x0frejectedSecrets\x12\x16\n" +
-	"\x06frozen\x18\a \x01(\bR\x06frozen\";\n" +
-	"\x13ListServicesRequest\x12$\n" +
-	"\rchanged_since\x18\xb0\t \x01(\tR\fchangedSince\"\x91\x01\n" +
+	"\x06frozen\x18\a \x01(\bR\x06frozen\"\x15\n" +
+	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
-	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\x12\x17\n" +
-	"\x06cursor\x18\xb0\t \x01(\tR\x06cursor\x12\"\n" +
-	"\fonly_changed\x18\xb1\t \x01(\bR\vonlyChanged\"\xed\x02\n" +
+	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\xe3\x01\n" +
 	"\x14RegisterBuildRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
@@ -9319,25 +7744,16 @@ const file_control_proto_rawDesc = "" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x16\n" +
 	"\x06commit\x18\x05 \x01(\tR\x06commit\x12\x18\n" +
 	"\aattempt\x18\a \x01(\rR\aattempt\x12\x14\n" +
-	"\x05bases\x18\x06 \x03(\tR\x05bases\x12\x13\n" +
-	"\x04near\x18\xe8\a \x01(\tR\x04near\x12\x14\n" +
+	"\x05bases\x18\x06 \x03(\tR\x05bases\x12\x14\n" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12\x1e\n" +
-	"\bunproven\x18\t \x01(\bB\x02\x18\x01R\bunproven\x122\n" +
-	"\bvariants\x18\x88\t \x03(\v2\x15.fleetwave.v1.VariantR\bvariants\x12\x1d\n" +
-	"\tprocessor\x18\x89\t \x01(\tR\tprocessor\x12 \n" +
-	"\vvariant_for\x18\x8a\t \x01(\tR\n" +
-	"variantFor\"\xaf\x01\n" +
+	"\bunproven\x18\t \x01(\bB\x02\x18\x01R\bunproven\"\x86\x01\n" +
 	"\x15RegisterBuildResponse\x12-\n" +
 	"\tsignature\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +
 	"\x06stores\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\x06stores\x12\x12\n" +
-	"\x04base\x18\x03 \x01(\tR\x04base\x12'\n" +
-	"\x0fstores_to_avoid\x18\xdc\x06 \x03(\tR\rstoresToAvoid\"@\n" +
+	"\x04base\x18\x03 \x01(\tR\x04base\"@\n" +
 	"\x0eBuildSignature\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x18\n" +
-	"\aservice\x18\x02 \x01(\tR\aservice\"\x19\n" +
-	"\x17GetStoresToAvoidRequest\"2\n" +
-	"\x18GetStoresToAvoidResponse\x12\x16\n" +
-	"\x06stores\x18\x01 \x03(\tR\x06stores\"'\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\"'\n" +
 	"\x0fGetBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"\xc8\x01\n" +
 	"\x13StartRolloutRequest\x12\x10\n" +
@@ -9355,15 +7771,7 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"I\n" +
 	"\x14ListRolloutsResponse\x121\n" +
-	"\brollouts\x18\x01 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\"\xc1\x01\n" +
-	"\x0eResolveRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
-	"\aservice\x18\x02 \x01(\tR\aservice\x12\x18\n" +
-	"\arollout\x18\x03 \x01(\tR\arollout\x126\n" +
-	"\x06result\x18\x04 \x01(\x0e2\x1e.fleetwave.v1.SingleRun.ResultR\x06result\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x19\n" +
-	"\athrough\x18\xbc\n" +
-	" \x01(\tR\athrough\"\xd0\x01\n" +
+	"\brollouts\x18\x01 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\"\xd0\x01\n" +
 	"\x0fRollbackRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -9404,7 +7812,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\x9f\a\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\x85\x06\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
@@ -9423,17 +7831,13 @@ const file_control_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"transferMs\x12\x19\n" +
 	"\bstart_ms\x18\v \x01(\x03R\astartMs\x12\x17\n" +
-	"\abake_ms\x18\f \x01(\x03R\x06bakeMs\x12\x1a\n" +
-	"\bafter_ms\x18\xe0\b \x01(\x03R\aafterMs\x120\n" +
-	"\aawaited\x18\xe1\b \x01(\v2\x15.fleetwave.v1.AwaitedR\aawaited\x12\x1c\n" +
-	"\truns_once\x18\xe2\b \x01(\bR\brunsOnce\x127\n" +
+	"\abake_ms\x18\f \x01(\x03R\x06bakeMs\x127\n" +
 	"\x06others\x18\r \x03(\v2\x1f.fleetwave.v1.GetCommitResponseR\x06others\x123\n" +
 	"\n" +
 	"land_again\x18\x0e \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\x124\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x1b.fleetwave.v1.CommitInStageR\x06stages\x12$\n" +
 	"\rforge_trouble\x18\xfa\x01 \x01(\tR\fforgeTrouble\x12!\n" +
-	"\fpublished_by\x18\x0f \x01(\tR\vpublishedBy\x12,\n" +
-	"\x04pins\x18\xb8\b \x03(\v2\x17.fleetwave.v1.PinStatusR\x04pins\x128\n" +
+	"\fpublished_by\x18\x0f \x01(\tR\vpublishedBy\x128\n" +
 	"\n" +
 	"unreturned\x18\xa8\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\n" +
 	"unreturned\x12\x15\n" +
@@ -9444,14 +7848,13 @@ const file_control_proto_rawDesc = "" +
 	"\vwaiting_for\x18\x03 \x01(\tR\n" +
 	"waitingFor\x12%\n" +
 	"\x0eneeds_approval\x18\x04 \x01(\bR\rneedsApproval\x12\x14\n" +
-	"\x05build\x18\x05 \x01(\tR\x05build\"\xb8\x01\n" +
+	"\x05build\x18\x05 \x01(\tR\x05build\"\x84\x01\n" +
 	"\x0ePublishRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure\x122\n" +
-	"\bvariants\x18\x88\t \x03(\v2\x15.fleetwave.v1.VariantR\bvariants\"i\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure\"i\n" +
 	"\vCommitOrder\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -9494,22 +7897,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eonly_restarted\x18\xb4\x01 \x01(\bR\ronlyRestarted\"Y\n" +
 	"\x11ListHostsResponse\x12.\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x18.fleetwave.v1.HostStatusR\x05hosts\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\rR\x05total\"U\n" +
-	"\x14ListEndpointsRequest\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\x12#\n" +
-	"\rknown_version\x18\x02 \x01(\tR\fknownVersion\"\x8b\x01\n" +
-	"\x15ListEndpointsResponse\x124\n" +
-	"\tendpoints\x18\x01 \x03(\v2\x16.fleetwave.v1.EndpointR\tendpoints\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\tR\aversion\x12\"\n" +
-	"\rleader_is_new\x18\x03 \x01(\bR\vleaderIsNew\"\xcb\x01\n" +
-	"\bEndpoint\x12\x12\n" +
-	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12:\n" +
-	"\x06labels\x18\x03 \x03(\v2\".fleetwave.v1.Endpoint.LabelsEntryR\x06labels\x12\x1a\n" +
-	"\bdoubtful\x18\x04 \x01(\bR\bdoubtful\x1a9\n" +
-	"\vLabelsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf9\x01\n" +
+	"\x05total\x18\x02 \x01(\rR\x05total\"\xf9\x01\n" +
 	"\n" +
 	"HostStatus\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x18\n" +
@@ -9517,7 +7905,7 @@ const file_control_proto_rawDesc = "" +
 	"\bservices\x18\x03 \x03(\v2\x19.fleetwave.v1.HostServiceR\bservices\x12\x1c\n" +
 	"\tprocessor\x18\x1e \x01(\tR\tprocessor\x12#\n" +
 	"\ragent_version\x18\x1f \x01(\tR\fagentVersion\x12/\n" +
-	"\x13supervisor_versions\x18  \x03(\tR\x12supervisorVersions\"\x81\x03\n" +
+	"\x13supervisor_versions\x18  \x03(\tR\x12supervisorVersions\"\x98\x02\n" +
 	"\vHostService\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
@@ -9527,13 +7915,9 @@ const file_control_proto_rawDesc = "" +
 	"\vheld_builds\x18\x05 \x03(\tR\n" +
 	"heldBuilds\x12\x18\n" +
 	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x1a\n" +
-	"\bfailures\x18\a \x01(\rR\bfailures\x12\x11\n" +
-	"\x03pin\x18\xb8\b \x01(\tR\x03pin\x12!\n" +
+	"\bfailures\x18\a \x01(\rR\bfailures\x12!\n" +
 	"\foverdue_from\x18\x14 \x01(\tR\voverdueFrom\x12\x17\n" +
-	"\x06killed\x18\xec\x04 \x01(\bR\x06killed\x12\x19\n" +
-	"\adrained\x18\x90\b \x01(\bR\adrained\x12\x1c\n" +
-	"\tneeded_by\x18\x91\b \x01(\tR\bneededBy\x12\x1b\n" +
-	"\bstopping\x18\x92\b \x01(\bR\bstopping\"\xef\x04\n" +
+	"\x06killed\x18\xec\x04 \x01(\bR\x06killed\"\xe0\x03\n" +
 	"\x11ChangeNodeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12>\n" +
@@ -9541,14 +7925,10 @@ const file_control_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12N\n" +
 	"\n" +
 	"set_labels\x18\xa0\x01 \x03(\v2..fleetwave.v1.ChangeNodeRequest.SetLabelsEntryR\tsetLabels\x12$\n" +
-	"\rremove_labels\x18\xa1\x01 \x03(\tR\fremoveLabels\x12-\n" +
-	"\x05hosts\x18\xb4\x06 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x1e\n" +
-	"\n" +
-	"until_back\x18\xb5\x06 \x01(\bR\tuntilBack\x12\x16\n" +
-	"\x06for_ms\x18\x90\b \x01(\x03R\x05forMs\x1a<\n" +
+	"\rremove_labels\x18\xa1\x01 \x03(\tR\fremoveLabels\x1a<\n" +
 	"\x0eSetLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc0\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x98\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eACTION_EXCLUDE\x10\x01\x12\x12\n" +
@@ -9556,11 +7936,9 @@ const file_control_proto_rawDesc = "" +
 	"\rACTION_RETIRE\x10\x03\x12\x11\n" +
 	"\rACTION_REVOKE\x10\x04\x12\x10\n" +
 	"\fACTION_LABEL\x10\x05\x12\x16\n" +
-	"\x12ACTION_ALLOW_LEAVE\x10\x06\x12\x11\n" +
-	"\fACTION_DRAIN\x10\x90\b\x12\x13\n" +
-	"\x0eACTION_UNDRAIN\x10\x91\b\"'\n" +
+	"\x12ACTION_ALLOW_LEAVE\x10\x06\"'\n" +
 	"\x13RevokeTokensRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\xb9\x02\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\x9c\x02\n" +
 	"\x12CreateTokenRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x15\n" +
@@ -9570,8 +7948,7 @@ const file_control_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x1c\n" +
 	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\x12\x1b\n" +
 	"\tmax_hosts\x18\x06 \x01(\rR\bmaxHosts\x12\x1a\n" +
-	"\bany_host\x18\xd8\x04 \x01(\bR\aanyHost\x12\x1b\n" +
-	"\bunmerged\x18\xb8\b \x01(\bR\bunmerged\"S\n" +
+	"\bany_host\x18\xd8\x04 \x01(\bR\aanyHost\"S\n" +
 	"\x13CreateTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12&\n" +
 	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"R\n" +
@@ -9586,32 +7963,8 @@ const file_control_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04what\x18\x03 \x01(\tR\x04what\x12\x19\n" +
-	"\adropped\x18\xc4\x04 \x01(\rR\adropped\"U\n" +
-	"\x15DeliveryReportRequest\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\x12\"\n" +
-	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\"\xa4\x01\n" +
-	"\x0eDeliveryReport\x12\"\n" +
-	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x123\n" +
-	"\x05total\x18\x02 \x01(\v2\x1d.fleetwave.v1.DeliveryFiguresR\x05total\x129\n" +
-	"\bservices\x18\x03 \x03(\v2\x1d.fleetwave.v1.DeliveryFiguresR\bservices\"\xfa\x02\n" +
-	"\x0fDeliveryFigures\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
-	"\vdeployments\x18\x02 \x01(\rR\vdeployments\x12.\n" +
-	"\x13deployments_per_day\x18\x03 \x01(\x01R\x11deploymentsPerDay\x12\x1f\n" +
-	"\vrolled_back\x18\x04 \x01(\rR\n" +
-	"rolledBack\x12\x1c\n" +
-	"\twithdrawn\x18\x05 \x01(\rR\twithdrawn\x12\"\n" +
-	"\finconclusive\x18\x06 \x01(\rR\finconclusive\x12!\n" +
-	"\ffailure_rate\x18\a \x01(\x01R\vfailureRate\x124\n" +
-	"\tlead_time\x18\b \x01(\v2\x17.fleetwave.v1.DurationsR\bleadTime\x12?\n" +
-	"\x0ftime_to_restore\x18\t \x01(\v2\x17.fleetwave.v1.DurationsR\rtimeToRestore\"\x85\x01\n" +
-	"\tDurations\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05count\x12\x17\n" +
-	"\amean_ms\x18\x02 \x01(\x03R\x06meanMs\x12\x1b\n" +
-	"\tmedian_ms\x18\x03 \x01(\x03R\bmedianMs\x12\x15\n" +
-	"\x06p95_ms\x18\x04 \x01(\x03R\x05p95Ms\x12\x15\n" +
-	"\x06max_ms\x18\x05 \x01(\x03R\x05maxMs\"\x11\n" +
-	"\x0fDescribeRequest\"\xe3\v\n" +
+	"\adropped\x18\xc4\x04 \x01(\rR\adropped\"\x11\n" +
+	"\x0fDescribeRequest\"\xc1\v\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x16\n" +
@@ -9623,9 +7976,7 @@ const file_control_proto_rawDesc = "" +
 	"wallUnixMs\x12,\n" +
 	"\aservers\x18\b \x03(\v2\x12.fleetwave.v1.NodeR\aservers\x12\x16\n" +
 	"\x06linked\x18\t \x03(\tR\x06linked\x12&\n" +
-	"\x0efailing_stores\x18\x9a\x03 \x03(\tR\rfailingStores\x12 \n" +
-	"\vslow_stores\x18\xdc\x06 \x03(\tR\n" +
-	"slowStores\x12\x1d\n" +
+	"\x0efailing_stores\x18\x9a\x03 \x03(\tR\rfailingStores\x12\x1d\n" +
 	"\n" +
 	"host_count\x18\n" +
 	" \x01(\rR\thostCount\x12,\n" +
@@ -9672,11 +8023,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"ACTION_ADD\x10\x01\x12\x12\n" +
 	"\x0eACTION_PROMOTE\x10\x02\x12\x11\n" +
-	"\rACTION_REMOVE\x10\x03\"K\n" +
-	"\x0fHandOverRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x1f\n" +
+	"\rACTION_REMOVE\x10\x03\"\x1f\n" +
 	"\vKeysRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"\x0f\n" +
 	"\rBackupRequest\"8\n" +
@@ -9705,7 +8052,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xd1\x13\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xed\r\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -9721,18 +8068,12 @@ const file_control_proto_rawDesc = "" +
 	" \x01(\rR\rqueuedCommits\x12\x14\n" +
 	"\x05build\x18\v \x01(\tR\x05build\x12,\n" +
 	"\x06counts\x18\f \x01(\v2\x14.fleetwave.v1.CountsR\x06counts\x124\n" +
-	"\aregions\x18\r \x03(\v2\x1a.fleetwave.v1.RegionStatusR\aregions\x128\n" +
-	"\bvariants\x18\x88\t \x03(\v2\x1b.fleetwave.v1.VariantStatusR\bvariants\x12&\n" +
+	"\aregions\x18\r \x03(\v2\x1a.fleetwave.v1.RegionStatusR\aregions\x12&\n" +
 	"\x04flow\x18\x0e \x01(\v2\x12.fleetwave.v1.FlowR\x04flow\x12\x18\n" +
 	"\adeleted\x18\x0f \x01(\bR\adeleted\x12%\n" +
 	"\x0esource_trouble\x18\x10 \x01(\tR\rsourceTrouble\x12\x1f\n" +
 	"\vlacks_hosts\x18\x1e \x01(\tR\n" +
-	"lacksHosts\x12\x15\n" +
-	"\x05after\x18\xe0\b \x03(\tR\x05after\x12\x1c\n" +
-	"\truns_once\x18\xe1\b \x01(\bR\brunsOnce\x127\n" +
-	"\n" +
-	"single_run\x18\xe2\b \x01(\v2\x17.fleetwave.v1.SingleRunR\tsingleRun\x122\n" +
-	"\bstranded\x18\xe3\b \x01(\v2\x15.fleetwave.v1.AwaitedR\bstranded\x12H\n" +
+	"lacksHosts\x12H\n" +
 	"\x10pending_settings\x18( \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x124\n" +
 	"\aoverdue\x18) \x01(\v2\x1a.fleetwave.v1.OverdueHostsR\aoverdue\x126\n" +
 	"\bcanaries\x18d \x01(\v2\x1a.fleetwave.v1.CanaryStatusR\bcanaries\x120\n" +
@@ -9755,38 +8096,12 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"unreturned\x18\xac\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\n" +
 	"unreturned\x12#\n" +
-	"\rleader_is_new\x18\xad\x05 \x01(\bR\vleaderIsNew\x129\n" +
-	"\vdark_places\x18\xb4\x06 \x03(\v2\x17.fleetwave.v1.DarkPlaceR\n" +
-	"darkPlaces\x129\n" +
-	"\n" +
-	"stragglers\x18\xb5\x06 \x03(\v2\x18.fleetwave.v1.StragglersR\n" +
-	"stragglers\x12 \n" +
+	"\rleader_is_new\x18\xad\x05 \x01(\bR\vleaderIsNew\x12 \n" +
 	"\vawaits_keep\x18\xc4\x04 \x01(\bR\n" +
 	"awaitsKeep\x12*\n" +
-	"\x10dropped_webhooks\x18\xc5\x04 \x01(\rR\x0fdroppedWebhooks\x12,\n" +
-	"\x04pins\x18\xb8\b \x03(\v2\x17.fleetwave.v1.PinStatusR\x04pins\x127\n" +
-	"\n" +
-	"aged_fault\x18\xb9\b \x01(\v2\x17.fleetwave.v1.AgedFaultR\tagedFault\x12)\n" +
+	"\x10dropped_webhooks\x18\xc5\x04 \x01(\rR\x0fdroppedWebhooks\x12)\n" +
 	"\x04held\x18\x88\x04 \x03(\v2\x14.fleetwave.v1.CommitR\x04held\x12\"\n" +
-	"\fheld_commits\x18\x89\x04 \x01(\rR\vheldCommits\x12 \n" +
-	"\vkept_hotfix\x18\xb6\a \x01(\tR\n" +
-	"keptHotfix\x12$\n" +
-	"\raudit_failure\x18\xb7\a \x01(\tR\fauditFailure\x122\n" +
-	"\adrained\x18\x90\b \x01(\v2\x17.fleetwave.v1.SomeHostsR\adrained\x12?\n" +
-	"\x0eawaiting_drain\x18\x91\b \x01(\v2\x17.fleetwave.v1.SomeHostsR\rawaitingDrain\x12A\n" +
-	"\x0fneeded_replicas\x18\x92\b \x01(\v2\x17.fleetwave.v1.SomeHostsR\x0eneededReplicas\x12)\n" +
-	"\x10mostly_set_aside\x18\x93\b \x01(\bR\x0emostlySetAside\"U\n" +
-	"\tDarkPlace\x12\x16\n" +
-	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1a\n" +
-	"\bselector\x18\x02 \x01(\tR\bselector\x12\x14\n" +
-	"\x05hosts\x18\x03 \x01(\rR\x05hosts\"\x8f\x01\n" +
-	"\n" +
-	"Stragglers\x12-\n" +
-	"\x05hosts\x18\x01 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x05hosts\x128\n" +
-	"\n" +
-	"bottleneck\x18\x02 \x01(\x0e2\x18.fleetwave.v1.BottleneckR\n" +
-	"bottleneck\x12\x18\n" +
-	"\aignored\x18\x03 \x01(\bR\aignored\"\xdd\x02\n" +
+	"\fheld_commits\x18\x89\x04 \x01(\rR\vheldCommits\"\xdd\x02\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -9855,14 +8170,11 @@ const file_control_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12,\n" +
 	"\x06counts\x18\x02 \x01(\v2\x14.fleetwave.v1.CountsR\x06counts\x12&\n" +
 	"\x04flow\x18\x03 \x01(\v2\x12.fleetwave.v1.FlowR\x04flow\x12.\n" +
-	"\x05racks\x18\x04 \x03(\v2\x18.fleetwave.v1.RackStatusR\x05racks\"n\n" +
-	"\rVariantStatus\x12/\n" +
-	"\avariant\x18\x01 \x01(\v2\x15.fleetwave.v1.VariantR\avariant\x12,\n" +
-	"\x06counts\x18\x02 \x01(\v2\x14.fleetwave.v1.CountsR\x06counts\"N\n" +
+	"\x05racks\x18\x04 \x03(\v2\x18.fleetwave.v1.RackStatusR\x05racks\"N\n" +
 	"\n" +
 	"RackStatus\x12\x12\n" +
 	"\x04rack\x18\x01 \x01(\tR\x04rack\x12,\n" +
-	"\x06counts\x18\x02 \x01(\v2\x14.fleetwave.v1.CountsR\x06counts\"\x8b\x02\n" +
+	"\x06counts\x18\x02 \x01(\v2\x14.fleetwave.v1.CountsR\x06counts\"\xd3\x01\n" +
 	"\x04Flow\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1d\n" +
@@ -9873,41 +8185,25 @@ const file_control_proto_rawDesc = "" +
 	"\fregion_bytes\x18\x05 \x01(\x03R\vregionBytes\x12\x1b\n" +
 	"\twan_bytes\x18\x06 \x01(\x03R\bwanBytes\x12\x1f\n" +
 	"\vstore_bytes\x18\a \x01(\x03R\n" +
-	"storeBytes\x126\n" +
-	"\twaits_for\x18\xb4\x06 \x01(\x0e2\x18.fleetwave.v1.BottleneckR\bwaitsFor\"w\n" +
+	"storeBytes\"w\n" +
 	"\fEnrolRequest\x12!\n" +
 	"\ftoken_secret\x18\x01 \x01(\fR\vtokenSecret\x12&\n" +
 	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"G\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"(\n" +
 	"\fRenewRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
-	"\tprocessor\x18\x88\t \x01(\tR\tprocessor\"\x7f\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x7f\n" +
 	"\vCredentials\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1b\n" +
 	"\tproof_key\x18\x02 \x01(\fR\bproofKey\x121\n" +
 	"\vmember_list\x18\x03 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\"\x0e\n" +
 	"\fLeaveRequest\"\x12\n" +
-	"\x10GetRosterRequest\"\xdb\x04\n" +
+	"\x10GetRosterRequest\"\xa9\x01\n" +
 	"\x15ObserveCommitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12.\n" +
 	"\acommits\x18\x03 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\x12\x1c\n" +
 	"\trewritten\x18\x04 \x01(\bR\trewritten\x12\x12\n" +
-	"\x04fork\x18\x05 \x01(\tR\x04fork\x12\x1a\n" +
-	"\bif_epoch\x18\xa2\a \x01(\x04R\aifEpoch\x12U\n" +
-	"\vmerged_pins\x18\xb8\b \x03(\v23.fleetwave.v1.ObserveCommitsRequest.MergedPinsEntryR\n" +
-	"mergedPins\x12:\n" +
-	"\x0fmerged_in_parts\x18\xbc\n" +
-	" \x03(\v2\x11.fleetwave.v1.PinR\rmergedInParts\x12'\n" +
-	"\ffile_version\x18\xf8\x05 \x01(\rH\x00R\vfileVersion\x88\x01\x01\x12L\n" +
-	"\bin_order\x18\xf9\x05 \x03(\v20.fleetwave.v1.ObserveCommitsRequest.InOrderEntryR\ainOrder\x1a=\n" +
-	"\x0fMergedPinsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
-	"\fInOrderEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01B\x0f\n" +
-	"\r_file_version\"\xa3\x05\n" +
+	"\x04fork\x18\x05 \x01(\tR\x04fork\"\xa3\x05\n" +
 	"\x12ClaimCommitRequest\x12P\n" +
 	"\n" +
 	"unreadable\x18\x01 \x03(\v20.fleetwave.v1.ClaimCommitRequest.UnreadableEntryR\n" +
@@ -9933,7 +8229,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
-	"backoff_ms\x18\x04 \x01(\x03R\tbackoffMs\"\xdd\x04\n" +
+	"backoff_ms\x18\x04 \x01(\x03R\tbackoffMs\"\x93\x03\n" +
 	"\x13ClaimCommitResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12)\n" +
@@ -9943,12 +8239,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0fpublish_control\x18\x16 \x01(\bR\x0epublishControl\x12@\n" +
 	"\x11control_leave_out\x18\x17 \x03(\v2\x14.fleetwave.v1.ChangeR\x0fcontrolLeaveOut\x12'\n" +
 	"\x04tree\x18\x88\x04 \x01(\v2\x12.fleetwave.v1.TreeR\x04tree\x12\x11\n" +
-	"\x03job\x18\x89\x04 \x01(\tR\x03job\x12\x1d\n" +
-	"\tprocessor\x18\x88\t \x01(\tR\tprocessor\x121\n" +
-	"\x14without_shared_cache\x18\xb6\a \x01(\bR\x12withoutSharedCache\x12-\n" +
-	"\x12may_be_incremental\x18\xb7\a \x01(\bR\x10mayBeIncremental\x12\x1a\n" +
-	"\baudit_of\x18\xb8\a \x01(\tR\aauditOf\x12+\n" +
-	"\x05probe\x18\xf8\x05 \x03(\v2\x14.fleetwave.v1.ChangeR\x05probe\"8\n" +
+	"\x03job\x18\x89\x04 \x01(\tR\x03job\"8\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\tR\x06before\"R\n" +
@@ -9991,7 +8282,7 @@ const file_control_proto_rawDesc = "" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\"=\n" +
 	"\x13ExtendClaimResponse\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12\x12\n" +
-	"\x04wait\x18d \x01(\bR\x04wait\"\xf0\x04\n" +
+	"\x04wait\x18d \x01(\bR\x04wait\"\xa8\x03\n" +
 	"\x13FinishCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -10007,21 +8298,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0fcontrol_failure\x18\x18 \x01(\tR\x0econtrolFailure\x12#\n" +
 	"\rcontrol_build\x18\x19 \x01(\tR\fcontrolBuild\x12\x11\n" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\x12&\n" +
-	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith\x12!\n" +
-	"\vincremental\x18\xb6\a \x01(\bR\vincremental\x12\x1a\n" +
-	"\baudit_of\x18\xb8\a \x01(\tR\aauditOf\x12$\n" +
-	"\raudit_failure\x18\xb7\a \x01(\tR\fauditFailure\x12\x1e\n" +
-	"\n" +
-	"ref_commit\x18\xb8\b \x01(\tR\trefCommit\x12\x17\n" +
-	"\x06pushed\x18\xf8\x05 \x03(\tR\x06pushed\x12\x13\n" +
-	"\x04base\x18\xf9\x05 \x01(\tR\x04base\x12\x13\n" +
-	"\x04with\x18\xfa\x05 \x03(\tR\x04with*l\n" +
-	"\n" +
-	"Bottleneck\x12\x1a\n" +
-	"\x16BOTTLENECK_UNSPECIFIED\x10\x00\x12\x13\n" +
-	"\x0fBOTTLENECK_DISK\x10\x01\x12\x13\n" +
-	"\x0fBOTTLENECK_LINK\x10\x02\x12\x18\n" +
-	"\x14BOTTLENECK_PROCESSOR\x10\x032\x93\x1c\n" +
+	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith2\xb9\x17\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -10033,8 +8310,7 @@ const file_control_proto_rawDesc = "" +
 	"\tSetSecret\x12\x1e.fleetwave.v1.SetSecretRequest\x1a\x1f.fleetwave.v1.SetSecretResponse\x12R\n" +
 	"\vListSecrets\x12 .fleetwave.v1.ListSecretsRequest\x1a!.fleetwave.v1.ListSecretsResponse\x12E\n" +
 	"\fDeleteSecret\x12!.fleetwave.v1.DeleteSecretRequest\x1a\x12.fleetwave.v1.Done\x12X\n" +
-	"\rRegisterBuild\x12\".fleetwave.v1.RegisterBuildRequest\x1a#.fleetwave.v1.RegisterBuildResponse\x12a\n" +
-	"\x10GetStoresToAvoid\x12%.fleetwave.v1.GetStoresToAvoidRequest\x1a&.fleetwave.v1.GetStoresToAvoidResponse\x12>\n" +
+	"\rRegisterBuild\x12\".fleetwave.v1.RegisterBuildRequest\x1a#.fleetwave.v1.RegisterBuildResponse\x12>\n" +
 	"\bGetBuild\x12\x1d.fleetwave.v1.GetBuildRequest\x1a\x13.fleetwave.v1.Build\x12H\n" +
 	"\fStartRollout\x12!.fleetwave.v1.StartRolloutRequest\x1a\x15.fleetwave.v1.Rollout\x12D\n" +
 	"\n" +
@@ -10042,12 +8318,8 @@ const file_control_proto_rawDesc = "" +
 	"\fListRollouts\x12!.fleetwave.v1.ListRolloutsRequest\x1a\".fleetwave.v1.ListRolloutsResponse\x12@\n" +
 	"\bRollback\x12\x1d.fleetwave.v1.RollbackRequest\x1a\x15.fleetwave.v1.Rollout\x12;\n" +
 	"\aLiftBar\x12\x1c.fleetwave.v1.LiftBarRequest\x1a\x12.fleetwave.v1.Done\x12:\n" +
-	"\x05Steer\x12\x1a.fleetwave.v1.SteerRequest\x1a\x15.fleetwave.v1.Rollout\x12;\n" +
-	"\aResolve\x12\x1c.fleetwave.v1.ResolveRequest\x1a\x12.fleetwave.v1.Done\x12>\n" +
-	"\aApprove\x12\x1c.fleetwave.v1.ApproveRequest\x1a\x15.fleetwave.v1.Rollout\x12>\n" +
-	"\tCreatePin\x12\x18.fleetwave.v1.PinRequest\x1a\x17.fleetwave.v1.PinStatus\x12<\n" +
-	"\x05Unpin\x12\x1a.fleetwave.v1.UnpinRequest\x1a\x17.fleetwave.v1.PinStatus\x12I\n" +
-	"\bListPins\x12\x1d.fleetwave.v1.ListPinsRequest\x1a\x1e.fleetwave.v1.ListPinsResponse\x12L\n" +
+	"\x05Steer\x12\x1a.fleetwave.v1.SteerRequest\x1a\x15.fleetwave.v1.Rollout\x12>\n" +
+	"\aApprove\x12\x1c.fleetwave.v1.ApproveRequest\x1a\x15.fleetwave.v1.Rollout\x12L\n" +
 	"\tGetCommit\x12\x1e.fleetwave.v1.GetCommitRequest\x1a\x1f.fleetwave.v1.GetCommitResponse\x12R\n" +
 	"\vListCommits\x12 .fleetwave.v1.ListCommitsRequest\x1a!.fleetwave.v1.ListCommitsResponse\x12[\n" +
 	"\x0eListCanaryRuns\x12#.fleetwave.v1.ListCanaryRunsRequest\x1a$.fleetwave.v1.ListCanaryRunsResponse\x12;\n" +
@@ -10057,8 +8329,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"FreeCommit\x12\x19.fleetwave.v1.CommitOrder\x1a\x12.fleetwave.v1.Done\x12;\n" +
 	"\aPublish\x12\x1c.fleetwave.v1.PublishRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
-	"\tListHosts\x12\x1e.fleetwave.v1.ListHostsRequest\x1a\x1f.fleetwave.v1.ListHostsResponse\x12X\n" +
-	"\rListEndpoints\x12\".fleetwave.v1.ListEndpointsRequest\x1a#.fleetwave.v1.ListEndpointsResponse\x12A\n" +
+	"\tListHosts\x12\x1e.fleetwave.v1.ListHostsRequest\x1a\x1f.fleetwave.v1.ListHostsResponse\x12A\n" +
 	"\n" +
 	"ChangeNode\x12\x1f.fleetwave.v1.ChangeNodeRequest\x1a\x12.fleetwave.v1.Node\x12R\n" +
 	"\vCreateToken\x12 .fleetwave.v1.CreateTokenRequest\x1a!.fleetwave.v1.CreateTokenResponse\x12E\n" +
@@ -10066,10 +8337,8 @@ const file_control_proto_rawDesc = "" +
 	"\tSetAccess\x12\x1e.fleetwave.v1.SetAccessRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tGetAccess\x12\x1e.fleetwave.v1.GetAccessRequest\x1a\x1f.fleetwave.v1.GetAccessResponse\x12?\n" +
 	"\tSetLimits\x12\x1e.fleetwave.v1.SetLimitsRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
-	"\tListAudit\x12\x1e.fleetwave.v1.ListAuditRequest\x1a\x1f.fleetwave.v1.ListAuditResponse\x12V\n" +
-	"\x11GetDeliveryReport\x12#.fleetwave.v1.DeliveryReportRequest\x1a\x1c.fleetwave.v1.DeliveryReport\x12M\n" +
-	"\x10ChangeController\x12%.fleetwave.v1.ChangeControllerRequest\x1a\x12.fleetwave.v1.Done\x12=\n" +
-	"\bHandOver\x12\x1d.fleetwave.v1.HandOverRequest\x1a\x12.fleetwave.v1.Done\x12A\n" +
+	"\tListAudit\x12\x1e.fleetwave.v1.ListAuditRequest\x1a\x1f.fleetwave.v1.ListAuditResponse\x12M\n" +
+	"\x10ChangeController\x12%.fleetwave.v1.ChangeControllerRequest\x1a\x12.fleetwave.v1.Done\x12A\n" +
 	"\x06Backup\x12\x1b.fleetwave.v1.BackupRequest\x1a\x18.fleetwave.v1.BackupPart0\x01\x12;\n" +
 	"\n" +
 	"RotateKeys\x12\x19.fleetwave.v1.KeysRequest\x1a\x12.fleetwave.v1.Done\x12;\n" +
@@ -10112,450 +8381,365 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 124)
+var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
 var file_control_proto_goTypes = []any{
-	(Bottleneck)(0),                     // 0: fleetwave.v1.Bottleneck
-	(SteerRequest_Action)(0),            // 1: fleetwave.v1.SteerRequest.Action
-	(ChangeNodeRequest_Action)(0),       // 2: fleetwave.v1.ChangeNodeRequest.Action
-	(ChangeControllerRequest_Action)(0), // 3: fleetwave.v1.ChangeControllerRequest.Action
-	(*Done)(nil),                        // 4: fleetwave.v1.Done
-	(*ApplyServiceRequest)(nil),         // 5: fleetwave.v1.ApplyServiceRequest
-	(*ApplyServiceResponse)(nil),        // 6: fleetwave.v1.ApplyServiceResponse
-	(*SetSecretRequest)(nil),            // 7: fleetwave.v1.SetSecretRequest
-	(*SetSecretResponse)(nil),           // 8: fleetwave.v1.SetSecretResponse
-	(*Secret)(nil),                      // 9: fleetwave.v1.Secret
-	(*ListSecretsRequest)(nil),          // 10: fleetwave.v1.ListSecretsRequest
-	(*ListSecretsResponse)(nil),         // 11: fleetwave.v1.ListSecretsResponse
-	(*DeleteSecretRequest)(nil),         // 12: fleetwave.v1.DeleteSecretRequest
-	(*FetchSecretsRequest)(nil),         // 13: fleetwave.v1.FetchSecretsRequest
-	(*FetchSecretsResponse)(nil),        // 14: fleetwave.v1.FetchSecretsResponse
-	(*ServiceOrder)(nil),                // 15: fleetwave.v1.ServiceOrder
-	(*GetServiceRequest)(nil),           // 16: fleetwave.v1.GetServiceRequest
-	(*GetServiceResponse)(nil),          // 17: fleetwave.v1.GetServiceResponse
-	(*BarredBuild)(nil),                 // 18: fleetwave.v1.BarredBuild
-	(*GoalView)(nil),                    // 19: fleetwave.v1.GoalView
-	(*PendingSettings)(nil),             // 20: fleetwave.v1.PendingSettings
-	(*ListServicesRequest)(nil),         // 21: fleetwave.v1.ListServicesRequest
-	(*ListServicesResponse)(nil),        // 22: fleetwave.v1.ListServicesResponse
-	(*RegisterBuildRequest)(nil),        // 23: fleetwave.v1.RegisterBuildRequest
-	(*RegisterBuildResponse)(nil),       // 24: fleetwave.v1.RegisterBuildResponse
-	(*BuildSignature)(nil),              // 25: fleetwave.v1.BuildSignature
-	(*GetStoresToAvoidRequest)(nil),     // 26: fleetwave.v1.GetStoresToAvoidRequest
-	(*GetStoresToAvoidResponse)(nil),    // 27: fleetwave.v1.GetStoresToAvoidResponse
-	(*GetBuildRequest)(nil),             // 28: fleetwave.v1.GetBuildRequest
-	(*StartRolloutRequest)(nil),         // 29: fleetwave.v1.StartRolloutRequest
-	(*GetRolloutRequest)(nil),           // 30: fleetwave.v1.GetRolloutRequest
-	(*ListRolloutsRequest)(nil),         // 31: fleetwave.v1.ListRolloutsRequest
-	(*ListRolloutsResponse)(nil),        // 32: fleetwave.v1.ListRolloutsResponse
-	(*ResolveRequest)(nil),              // 33: fleetwave.v1.ResolveRequest
-	(*RollbackRequest)(nil),             // 34: fleetwave.v1.RollbackRequest
-	(*ApproveRequest)(nil),              // 35: fleetwave.v1.ApproveRequest
-	(*LiftBarRequest)(nil),              // 36: fleetwave.v1.LiftBarRequest
-	(*SteerRequest)(nil),                // 37: fleetwave.v1.SteerRequest
-	(*GetCommitRequest)(nil),            // 38: fleetwave.v1.GetCommitRequest
-	(*GetCommitResponse)(nil),           // 39: fleetwave.v1.GetCommitResponse
-	(*CommitInStage)(nil),               // 40: fleetwave.v1.CommitInStage
-	(*PublishRequest)(nil),              // 41: fleetwave.v1.PublishRequest
-	(*CommitOrder)(nil),                 // 42: fleetwave.v1.CommitOrder
-	(*RebuildRequest)(nil),              // 43: fleetwave.v1.RebuildRequest
-	(*ListCommitsRequest)(nil),          // 44: fleetwave.v1.ListCommitsRequest
-	(*CommitTimes)(nil),                 // 45: fleetwave.v1.CommitTimes
-	(*ListCommitsResponse)(nil),         // 46: fleetwave.v1.ListCommitsResponse
-	(*ListCanaryRunsRequest)(nil),       // 47: fleetwave.v1.ListCanaryRunsRequest
-	(*ListCanaryRunsResponse)(nil),      // 48: fleetwave.v1.ListCanaryRunsResponse
-	(*ListHostsRequest)(nil),            // 49: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 50: fleetwave.v1.ListHostsResponse
-	(*ListEndpointsRequest)(nil),        // 51: fleetwave.v1.ListEndpointsRequest
-	(*ListEndpointsResponse)(nil),       // 52: fleetwave.v1.ListEndpointsResponse
-	(*Endpoint)(nil),                    // 53: fleetwave.v1.Endpoint
-	(*HostStatus)(nil),                  // 54: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 55: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 56: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 57: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 58: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 59: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 60: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 61: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 62: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 63: fleetwave.v1.AuditRecord
-	(*DeliveryReportRequest)(nil),       // 64: fleetwave.v1.DeliveryReportRequest
-	(*DeliveryReport)(nil),              // 65: fleetwave.v1.DeliveryReport
-	(*DeliveryFigures)(nil),             // 66: fleetwave.v1.DeliveryFigures
-	(*Durations)(nil),                   // 67: fleetwave.v1.Durations
-	(*DescribeRequest)(nil),             // 68: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 69: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 70: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 71: fleetwave.v1.ChangeControllerRequest
-	(*HandOverRequest)(nil),             // 72: fleetwave.v1.HandOverRequest
-	(*KeysRequest)(nil),                 // 73: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 74: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 75: fleetwave.v1.BackupPart
-	(*KeepRequest)(nil),                 // 76: fleetwave.v1.KeepRequest
-	(*RestoreResponse)(nil),             // 77: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 78: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 79: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 80: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 81: fleetwave.v1.ServiceStatus
-	(*DarkPlace)(nil),                   // 82: fleetwave.v1.DarkPlace
-	(*Stragglers)(nil),                  // 83: fleetwave.v1.Stragglers
-	(*ServiceHealth)(nil),               // 84: fleetwave.v1.ServiceHealth
-	(*KeptPrograms)(nil),                // 85: fleetwave.v1.KeptPrograms
-	(*OldPrograms)(nil),                 // 86: fleetwave.v1.OldPrograms
-	(*SomeHosts)(nil),                   // 87: fleetwave.v1.SomeHosts
-	(*StageStatus)(nil),                 // 88: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 89: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 90: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 91: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 92: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 93: fleetwave.v1.RegionStatus
-	(*VariantStatus)(nil),               // 94: fleetwave.v1.VariantStatus
-	(*RackStatus)(nil),                  // 95: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 96: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 97: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 98: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 99: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 100: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 101: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 102: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 103: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 104: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 105: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 106: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 107: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 108: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 109: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 110: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 111: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 112: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 113: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 114: fleetwave.v1.GetServiceResponse.HostsByProcessorEntry
-	nil,                                 // 115: fleetwave.v1.Endpoint.LabelsEntry
-	nil,                                 // 116: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 117: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 118: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 119: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 120: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 121: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 122: fleetwave.v1.ObserveCommitsRequest.MergedPinsEntry
-	nil,                                 // 123: fleetwave.v1.ObserveCommitsRequest.InOrderEntry
-	nil,                                 // 124: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 125: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 126: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 127: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 128: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 129: fleetwave.v1.Stamp
-	(*SingleRun)(nil),                   // 130: fleetwave.v1.SingleRun
-	(*Bundle)(nil),                      // 131: fleetwave.v1.Bundle
-	(*Release)(nil),                     // 132: fleetwave.v1.Release
-	(*Life)(nil),                        // 133: fleetwave.v1.Life
-	(*Pin)(nil),                         // 134: fleetwave.v1.Pin
-	(*Selector)(nil),                    // 135: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 136: fleetwave.v1.Stage
-	(*Variant)(nil),                     // 137: fleetwave.v1.Variant
-	(*Signed)(nil),                      // 138: fleetwave.v1.Signed
-	(*Node)(nil),                        // 139: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 140: fleetwave.v1.Rollout
-	(SingleRun_Result)(0),               // 141: fleetwave.v1.SingleRun.Result
-	(*Commit)(nil),                      // 142: fleetwave.v1.Commit
-	(*Awaited)(nil),                     // 143: fleetwave.v1.Awaited
-	(*PinStatus)(nil),                   // 144: fleetwave.v1.PinStatus
-	(*CanaryRun)(nil),                   // 145: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 146: fleetwave.v1.Role
-	(*Limits)(nil),                      // 147: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 148: fleetwave.v1.Incident
-	(*AgedFault)(nil),                   // 149: fleetwave.v1.AgedFault
-	(*Tree)(nil),                        // 150: fleetwave.v1.Tree
-	(*Proposal)(nil),                    // 151: fleetwave.v1.Proposal
-	(*PinRequest)(nil),                  // 152: fleetwave.v1.PinRequest
-	(*UnpinRequest)(nil),                // 153: fleetwave.v1.UnpinRequest
-	(*ListPinsRequest)(nil),             // 154: fleetwave.v1.ListPinsRequest
-	(*SetAccessRequest)(nil),            // 155: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 156: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 157: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 158: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 159: fleetwave.v1.Build
-	(*ListPinsResponse)(nil),            // 160: fleetwave.v1.ListPinsResponse
-	(*GetAccessResponse)(nil),           // 161: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 162: fleetwave.v1.ListProvidersResponse
+	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
+	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
+	(ChangeControllerRequest_Action)(0), // 2: fleetwave.v1.ChangeControllerRequest.Action
+	(*Done)(nil),                        // 3: fleetwave.v1.Done
+	(*ApplyServiceRequest)(nil),         // 4: fleetwave.v1.ApplyServiceRequest
+	(*ApplyServiceResponse)(nil),        // 5: fleetwave.v1.ApplyServiceResponse
+	(*SetSecretRequest)(nil),            // 6: fleetwave.v1.SetSecretRequest
+	(*SetSecretResponse)(nil),           // 7: fleetwave.v1.SetSecretResponse
+	(*Secret)(nil),                      // 8: fleetwave.v1.Secret
+	(*ListSecretsRequest)(nil),          // 9: fleetwave.v1.ListSecretsRequest
+	(*ListSecretsResponse)(nil),         // 10: fleetwave.v1.ListSecretsResponse
+	(*DeleteSecretRequest)(nil),         // 11: fleetwave.v1.DeleteSecretRequest
+	(*FetchSecretsRequest)(nil),         // 12: fleetwave.v1.FetchSecretsRequest
+	(*FetchSecretsResponse)(nil),        // 13: fleetwave.v1.FetchSecretsResponse
+	(*ServiceOrder)(nil),                // 14: fleetwave.v1.ServiceOrder
+	(*GetServiceRequest)(nil),           // 15: fleetwave.v1.GetServiceRequest
+	(*GetServiceResponse)(nil),          // 16: fleetwave.v1.GetServiceResponse
+	(*BarredBuild)(nil),                 // 17: fleetwave.v1.BarredBuild
+	(*GoalView)(nil),                    // 18: fleetwave.v1.GoalView
+	(*PendingSettings)(nil),             // 19: fleetwave.v1.PendingSettings
+	(*ListServicesRequest)(nil),         // 20: fleetwave.v1.ListServicesRequest
+	(*ListServicesResponse)(nil),        // 21: fleetwave.v1.ListServicesResponse
+	(*RegisterBuildRequest)(nil),        // 22: fleetwave.v1.RegisterBuildRequest
+	(*RegisterBuildResponse)(nil),       // 23: fleetwave.v1.RegisterBuildResponse
+	(*BuildSignature)(nil),              // 24: fleetwave.v1.BuildSignature
+	(*GetBuildRequest)(nil),             // 25: fleetwave.v1.GetBuildRequest
+	(*StartRolloutRequest)(nil),         // 26: fleetwave.v1.StartRolloutRequest
+	(*GetRolloutRequest)(nil),           // 27: fleetwave.v1.GetRolloutRequest
+	(*ListRolloutsRequest)(nil),         // 28: fleetwave.v1.ListRolloutsRequest
+	(*ListRolloutsResponse)(nil),        // 29: fleetwave.v1.ListRolloutsResponse
+	(*RollbackRequest)(nil),             // 30: fleetwave.v1.RollbackRequest
+	(*ApproveRequest)(nil),              // 31: fleetwave.v1.ApproveRequest
+	(*LiftBarRequest)(nil),              // 32: fleetwave.v1.LiftBarRequest
+	(*SteerRequest)(nil),                // 33: fleetwave.v1.SteerRequest
+	(*GetCommitRequest)(nil),            // 34: fleetwave.v1.GetCommitRequest
+	(*GetCommitResponse)(nil),           // 35: fleetwave.v1.GetCommitResponse
+	(*CommitInStage)(nil),               // 36: fleetwave.v1.CommitInStage
+	(*PublishRequest)(nil),              // 37: fleetwave.v1.PublishRequest
+	(*CommitOrder)(nil),                 // 38: fleetwave.v1.CommitOrder
+	(*RebuildRequest)(nil),              // 39: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 40: fleetwave.v1.ListCommitsRequest
+	(*CommitTimes)(nil),                 // 41: fleetwave.v1.CommitTimes
+	(*ListCommitsResponse)(nil),         // 42: fleetwave.v1.ListCommitsResponse
+	(*ListCanaryRunsRequest)(nil),       // 43: fleetwave.v1.ListCanaryRunsRequest
+	(*ListCanaryRunsResponse)(nil),      // 44: fleetwave.v1.ListCanaryRunsResponse
+	(*ListHostsRequest)(nil),            // 45: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 46: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 47: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 48: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 49: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 50: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 51: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 52: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 53: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 54: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 55: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 56: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 57: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 58: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 59: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 60: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 61: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 62: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 63: fleetwave.v1.BackupPart
+	(*KeepRequest)(nil),                 // 64: fleetwave.v1.KeepRequest
+	(*RestoreResponse)(nil),             // 65: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 66: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 67: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 68: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 69: fleetwave.v1.ServiceStatus
+	(*ServiceHealth)(nil),               // 70: fleetwave.v1.ServiceHealth
+	(*KeptPrograms)(nil),                // 71: fleetwave.v1.KeptPrograms
+	(*OldPrograms)(nil),                 // 72: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 73: fleetwave.v1.SomeHosts
+	(*StageStatus)(nil),                 // 74: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 75: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 76: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 77: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 78: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 79: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 80: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 81: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 82: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 83: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 84: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 85: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 86: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 87: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 88: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 89: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 90: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 91: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 92: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 93: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 94: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 95: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 96: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 97: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 98: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 99: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 100: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 101: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 102: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 103: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 104: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 105: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 106: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 107: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 108: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 109: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 110: fleetwave.v1.Stamp
+	(*Release)(nil),                     // 111: fleetwave.v1.Release
+	(*Selector)(nil),                    // 112: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 113: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 114: fleetwave.v1.Signed
+	(*Node)(nil),                        // 115: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 116: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 117: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 118: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 119: fleetwave.v1.Role
+	(*Limits)(nil),                      // 120: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 121: fleetwave.v1.Incident
+	(*Tree)(nil),                        // 122: fleetwave.v1.Tree
+	(*Proposal)(nil),                    // 123: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 124: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 125: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 126: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 127: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 128: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 129: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 130: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	128, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	20,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	20,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	129, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
-	9,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	113, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	128, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
-	19,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
-	20,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	130, // 9: fleetwave.v1.GetServiceResponse.single_run:type_name -> fleetwave.v1.SingleRun
-	88,  // 10: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
-	18,  // 11: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	131, // 12: fleetwave.v1.GetServiceResponse.bundles:type_name -> fleetwave.v1.Bundle
-	114, // 13: fleetwave.v1.GetServiceResponse.hosts_by_processor:type_name -> fleetwave.v1.GetServiceResponse.HostsByProcessorEntry
-	132, // 14: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	133, // 15: fleetwave.v1.GetServiceResponse.lives:type_name -> fleetwave.v1.Life
-	134, // 16: fleetwave.v1.GetServiceResponse.unmerged_pins:type_name -> fleetwave.v1.Pin
-	106, // 17: fleetwave.v1.GetServiceResponse.order_unknown:type_name -> fleetwave.v1.Change
-	135, // 18: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	132, // 19: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	132, // 20: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	132, // 21: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	136, // 22: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
-	17,  // 23: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	137, // 24: fleetwave.v1.RegisterBuildRequest.variants:type_name -> fleetwave.v1.Variant
-	138, // 25: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	139, // 26: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	140, // 27: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	141, // 28: fleetwave.v1.ResolveRequest.result:type_name -> fleetwave.v1.SingleRun.Result
-	1,   // 29: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	142, // 30: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	143, // 31: fleetwave.v1.GetCommitResponse.awaited:type_name -> fleetwave.v1.Awaited
-	39,  // 32: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	142, // 33: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	40,  // 34: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	144, // 35: fleetwave.v1.GetCommitResponse.pins:type_name -> fleetwave.v1.PinStatus
-	87,  // 36: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	137, // 37: fleetwave.v1.PublishRequest.variants:type_name -> fleetwave.v1.Variant
-	142, // 38: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	45,  // 39: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	145, // 40: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	135, // 41: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	54,  // 42: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	53,  // 43: fleetwave.v1.ListEndpointsResponse.endpoints:type_name -> fleetwave.v1.Endpoint
-	115, // 44: fleetwave.v1.Endpoint.labels:type_name -> fleetwave.v1.Endpoint.LabelsEntry
-	139, // 45: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	55,  // 46: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	2,   // 47: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	116, // 48: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	135, // 49: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
-	146, // 50: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	135, // 51: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	147, // 52: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	63,  // 53: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	129, // 54: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	66,  // 55: fleetwave.v1.DeliveryReport.total:type_name -> fleetwave.v1.DeliveryFigures
-	66,  // 56: fleetwave.v1.DeliveryReport.services:type_name -> fleetwave.v1.DeliveryFigures
-	67,  // 57: fleetwave.v1.DeliveryFigures.lead_time:type_name -> fleetwave.v1.Durations
-	67,  // 58: fleetwave.v1.DeliveryFigures.time_to_restore:type_name -> fleetwave.v1.Durations
-	139, // 59: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	117, // 60: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	118, // 61: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	119, // 62: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	120, // 63: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	121, // 64: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	3,   // 65: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	139, // 66: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	138, // 67: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	81,  // 68: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	129, // 69: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	140, // 70: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	92,  // 71: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	93,  // 72: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	94,  // 73: fleetwave.v1.ServiceStatus.variants:type_name -> fleetwave.v1.VariantStatus
-	96,  // 74: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	130, // 75: fleetwave.v1.ServiceStatus.single_run:type_name -> fleetwave.v1.SingleRun
-	143, // 76: fleetwave.v1.ServiceStatus.stranded:type_name -> fleetwave.v1.Awaited
-	20,  // 77: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	91,  // 78: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	90,  // 79: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	142, // 80: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	142, // 81: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	148, // 82: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	88,  // 83: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	84,  // 84: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	87,  // 85: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	87,  // 86: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	87,  // 87: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	87,  // 88: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	82,  // 89: fleetwave.v1.ServiceStatus.dark_places:type_name -> fleetwave.v1.DarkPlace
-	83,  // 90: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
-	144, // 91: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
-	149, // 92: fleetwave.v1.ServiceStatus.aged_fault:type_name -> fleetwave.v1.AgedFault
-	142, // 93: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	87,  // 94: fleetwave.v1.ServiceStatus.drained:type_name -> fleetwave.v1.SomeHosts
-	87,  // 95: fleetwave.v1.ServiceStatus.awaiting_drain:type_name -> fleetwave.v1.SomeHosts
-	87,  // 96: fleetwave.v1.ServiceStatus.needed_replicas:type_name -> fleetwave.v1.SomeHosts
-	87,  // 97: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
-	0,   // 98: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
-	87,  // 99: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	87,  // 100: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	87,  // 101: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	86,  // 102: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	85,  // 103: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	87,  // 104: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	87,  // 105: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	87,  // 106: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	87,  // 107: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	89,  // 108: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	129, // 109: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	145, // 110: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	92,  // 111: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	96,  // 112: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	95,  // 113: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	137, // 114: fleetwave.v1.VariantStatus.variant:type_name -> fleetwave.v1.Variant
-	92,  // 115: fleetwave.v1.VariantStatus.counts:type_name -> fleetwave.v1.Counts
-	92,  // 116: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	0,   // 117: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
-	139, // 118: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	138, // 119: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	142, // 120: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	122, // 121: fleetwave.v1.ObserveCommitsRequest.merged_pins:type_name -> fleetwave.v1.ObserveCommitsRequest.MergedPinsEntry
-	134, // 122: fleetwave.v1.ObserveCommitsRequest.merged_in_parts:type_name -> fleetwave.v1.Pin
-	123, // 123: fleetwave.v1.ObserveCommitsRequest.in_order:type_name -> fleetwave.v1.ObserveCommitsRequest.InOrderEntry
-	124, // 124: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	125, // 125: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	126, // 126: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	127, // 127: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	128, // 128: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	142, // 129: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	106, // 130: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	106, // 131: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	150, // 132: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	106, // 133: fleetwave.v1.ClaimCommitResponse.probe:type_name -> fleetwave.v1.Change
-	103, // 134: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	128, // 135: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	106, // 136: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	151, // 137: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	151, // 138: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	104, // 139: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	104, // 140: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	5,   // 141: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	15,  // 142: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	16,  // 143: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	21,  // 144: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	15,  // 145: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 146: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	7,   // 147: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	10,  // 148: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	12,  // 149: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	23,  // 150: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	26,  // 151: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
-	28,  // 152: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	29,  // 153: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	30,  // 154: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	31,  // 155: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	34,  // 156: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	36,  // 157: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	37,  // 158: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	33,  // 159: fleetwave.v1.Control.Resolve:input_type -> fleetwave.v1.ResolveRequest
-	35,  // 160: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	152, // 161: fleetwave.v1.Control.CreatePin:input_type -> fleetwave.v1.PinRequest
-	153, // 162: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
-	154, // 163: fleetwave.v1.Control.ListPins:input_type -> fleetwave.v1.ListPinsRequest
-	38,  // 164: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	44,  // 165: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	47,  // 166: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	43,  // 167: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	42,  // 168: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	42,  // 169: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	41,  // 170: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	49,  // 171: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	51,  // 172: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
-	56,  // 173: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	58,  // 174: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	57,  // 175: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	155, // 176: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	156, // 177: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	60,  // 178: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	61,  // 179: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	64,  // 180: fleetwave.v1.Control.GetDeliveryReport:input_type -> fleetwave.v1.DeliveryReportRequest
-	71,  // 181: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	72,  // 182: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
-	74,  // 183: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	73,  // 184: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	73,  // 185: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	68,  // 186: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	70,  // 187: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	75,  // 188: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	76,  // 189: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	78,  // 190: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	79,  // 191: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	79,  // 192: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	97,  // 193: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	157, // 194: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	158, // 195: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	98,  // 196: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	101, // 197: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	13,  // 198: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	100, // 199: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	102, // 200: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	103, // 201: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	110, // 202: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	112, // 203: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	107, // 204: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	109, // 205: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	6,   // 206: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	4,   // 207: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	17,  // 208: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	22,  // 209: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	4,   // 210: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	4,   // 211: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	8,   // 212: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	11,  // 213: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	4,   // 214: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	24,  // 215: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	27,  // 216: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
-	159, // 217: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	140, // 218: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	140, // 219: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	32,  // 220: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	140, // 221: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	4,   // 222: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	140, // 223: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	4,   // 224: fleetwave.v1.Control.Resolve:output_type -> fleetwave.v1.Done
-	140, // 225: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	144, // 226: fleetwave.v1.Control.CreatePin:output_type -> fleetwave.v1.PinStatus
-	144, // 227: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.PinStatus
-	160, // 228: fleetwave.v1.Control.ListPins:output_type -> fleetwave.v1.ListPinsResponse
-	39,  // 229: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	46,  // 230: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	48,  // 231: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	4,   // 232: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	4,   // 233: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	4,   // 234: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	4,   // 235: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	50,  // 236: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	52,  // 237: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
-	139, // 238: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	59,  // 239: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	4,   // 240: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	4,   // 241: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	161, // 242: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	4,   // 243: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	62,  // 244: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	65,  // 245: fleetwave.v1.Control.GetDeliveryReport:output_type -> fleetwave.v1.DeliveryReport
-	4,   // 246: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	4,   // 247: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
-	75,  // 248: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	4,   // 249: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	4,   // 250: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	69,  // 251: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	4,   // 252: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	77,  // 253: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	17,  // 254: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	4,   // 255: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	80,  // 256: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	80,  // 257: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	99,  // 258: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	162, // 259: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	99,  // 260: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	99,  // 261: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	138, // 262: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	14,  // 263: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	4,   // 264: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	4,   // 265: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	105, // 266: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	111, // 267: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	4,   // 268: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	108, // 269: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	4,   // 270: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	206, // [206:271] is the sub-list for method output_type
-	141, // [141:206] is the sub-list for method input_type
-	141, // [141:141] is the sub-list for extension type_name
-	141, // [141:141] is the sub-list for extension extendee
-	0,   // [0:141] is the sub-list for field type_name
+	109, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	19,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	19,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	110, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
+	98,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	109, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	18,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
+	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	74,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
+	111, // 11: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	112, // 12: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	111, // 13: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	111, // 14: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	111, // 15: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	113, // 16: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	16,  // 17: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	114, // 18: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	115, // 19: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	116, // 20: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	0,   // 21: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	117, // 22: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	35,  // 23: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	117, // 24: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	36,  // 25: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	73,  // 26: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	117, // 27: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	41,  // 28: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	118, // 29: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	112, // 30: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	47,  // 31: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	115, // 32: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	48,  // 33: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 34: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	99,  // 35: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	119, // 36: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	112, // 37: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	120, // 38: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	56,  // 39: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	110, // 40: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	115, // 41: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	100, // 42: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	101, // 43: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	102, // 44: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	103, // 45: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	104, // 46: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	2,   // 47: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	115, // 48: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	114, // 49: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	69,  // 50: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	110, // 51: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	116, // 52: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	78,  // 53: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	79,  // 54: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	81,  // 55: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	19,  // 56: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	77,  // 57: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	76,  // 58: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	117, // 59: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	117, // 60: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	121, // 61: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	74,  // 62: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	70,  // 63: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	73,  // 64: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	73,  // 65: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	73,  // 66: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	73,  // 67: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	117, // 68: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	73,  // 69: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	73,  // 70: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	73,  // 71: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	72,  // 72: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	71,  // 73: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	73,  // 74: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	73,  // 75: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	73,  // 76: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	73,  // 77: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	75,  // 78: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	110, // 79: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	118, // 80: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	78,  // 81: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	81,  // 82: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	80,  // 83: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	78,  // 84: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	115, // 85: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	114, // 86: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	117, // 87: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	105, // 88: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	106, // 89: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	107, // 90: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	108, // 91: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	109, // 92: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	117, // 93: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	91,  // 94: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	91,  // 95: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	122, // 96: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	88,  // 97: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	109, // 98: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	91,  // 99: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	123, // 100: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	123, // 101: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	89,  // 102: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	89,  // 103: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 104: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 105: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 106: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 107: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 108: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 109: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 110: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 111: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 112: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 113: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 114: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 115: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 116: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 117: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 118: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 119: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 120: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 121: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 122: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	40,  // 123: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	43,  // 124: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	39,  // 125: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	38,  // 126: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	38,  // 127: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	37,  // 128: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	45,  // 129: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	49,  // 130: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	51,  // 131: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	50,  // 132: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	124, // 133: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	125, // 134: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	53,  // 135: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	54,  // 136: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	60,  // 137: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	62,  // 138: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	61,  // 139: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	61,  // 140: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	57,  // 141: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	59,  // 142: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	63,  // 143: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	64,  // 144: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	66,  // 145: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	67,  // 146: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	67,  // 147: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	82,  // 148: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	126, // 149: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	127, // 150: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	83,  // 151: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	86,  // 152: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 153: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	85,  // 154: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	87,  // 155: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	88,  // 156: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	95,  // 157: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	97,  // 158: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	92,  // 159: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	94,  // 160: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 161: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 162: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 163: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 164: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 165: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 166: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 167: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 168: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 169: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 170: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	128, // 171: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	116, // 172: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	116, // 173: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 174: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	116, // 175: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 176: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	116, // 177: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	116, // 178: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 179: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	42,  // 180: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	44,  // 181: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 182: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 183: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 184: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 185: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	46,  // 186: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	115, // 187: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	52,  // 188: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 189: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 190: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	129, // 191: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 192: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	55,  // 193: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 194: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	63,  // 195: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 196: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 197: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	58,  // 198: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 199: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	65,  // 200: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	16,  // 201: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 202: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	68,  // 203: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	68,  // 204: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	84,  // 205: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	130, // 206: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	84,  // 207: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	84,  // 208: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	114, // 209: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 210: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 211: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 212: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	90,  // 213: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	96,  // 214: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 215: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	93,  // 216: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 217: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	161, // [161:218] is the sub-list for method output_type
+	104, // [104:161] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -10565,17 +8749,15 @@ func file_control_proto_init() {
 	}
 	file_access_proto_init()
 	file_fleet_proto_init()
-	file_pins_proto_init()
 	file_control_proto_msgTypes[1].OneofWrappers = []any{}
 	file_control_proto_msgTypes[13].OneofWrappers = []any{}
-	file_control_proto_msgTypes[98].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   124,
+			NumEnums:      3,
+			NumMessages:   106,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

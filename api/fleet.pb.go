@@ -155,11 +155,6 @@ const (
 	Cause_CAUSE_STALLED Cause = 6
 	// The build failed on hosts, but so did the stable release.
 	Cause_CAUSE_INCIDENT Cause = 7
-	// With run.once: the program did not exit with 0, or nobody can say whether it did.
-	Cause_CAUSE_RUN_FAILED  Cause = 1120
-	Cause_CAUSE_RUN_UNKNOWN Cause = 1121
-	// A service before this one has rolled back a commit that the release has.
-	Cause_CAUSE_EARLIER_SERVICE Cause = 1122
 	// A bare majority of controllers could not rule out that the deadline had passed, or could not confirm an earlier ending in time.
 	Cause_CAUSE_UNCONFIRMED Cause = 600
 )
@@ -167,32 +162,26 @@ const (
 // Enum value maps for Cause.
 var (
 	Cause_name = map[int32]string{
-		0:    "CAUSE_UNSPECIFIED",
-		1:    "CAUSE_VERDICT",
-		2:    "CAUSE_OPERATOR",
-		3:    "CAUSE_DEADLINE",
-		4:    "CAUSE_OVERTAKEN",
-		5:    "CAUSE_ABORTED",
-		6:    "CAUSE_STALLED",
-		7:    "CAUSE_INCIDENT",
-		1120: "CAUSE_RUN_FAILED",
-		1121: "CAUSE_RUN_UNKNOWN",
-		1122: "CAUSE_EARLIER_SERVICE",
-		600:  "CAUSE_UNCONFIRMED",
+		0:   "CAUSE_UNSPECIFIED",
+		1:   "CAUSE_VERDICT",
+		2:   "CAUSE_OPERATOR",
+		3:   "CAUSE_DEADLINE",
+		4:   "CAUSE_OVERTAKEN",
+		5:   "CAUSE_ABORTED",
+		6:   "CAUSE_STALLED",
+		7:   "CAUSE_INCIDENT",
+		600: "CAUSE_UNCONFIRMED",
 	}
 	Cause_value = map[string]int32{
-		"CAUSE_UNSPECIFIED":     0,
-		"CAUSE_VERDICT":         1,
-		"CAUSE_OPERATOR":        2,
-		"CAUSE_DEADLINE":        3,
-		"CAUSE_OVERTAKEN":       4,
-		"CAUSE_ABORTED":         5,
-		"CAUSE_STALLED":         6,
-		"CAUSE_INCIDENT":        7,
-		"CAUSE_RUN_FAILED":      1120,
-		"CAUSE_RUN_UNKNOWN":     1121,
-		"CAUSE_EARLIER_SERVICE": 1122,
-		"CAUSE_UNCONFIRMED":     600,
+		"CAUSE_UNSPECIFIED": 0,
+		"CAUSE_VERDICT":     1,
+		"CAUSE_OPERATOR":    2,
+		"CAUSE_DEADLINE":    3,
+		"CAUSE_OVERTAKEN":   4,
+		"CAUSE_ABORTED":     5,
+		"CAUSE_STALLED":     6,
+		"CAUSE_INCIDENT":    7,
+		"CAUSE_UNCONFIRMED": 600,
 	}
 )
 
@@ -272,59 +261,7 @@ func (x Source_OnCulprit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Source_OnCulprit.Descriptor instead.
 func (Source_OnCulprit) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15, 0}
-}
-
-// Whether a build may start in the tree that an earlier one has left.
-type Source_Incremental int32
-
-const (
-	Source_INCREMENTAL_FALSE Source_Incremental = 0
-	// Such a build ships, and clean builds check some of them afterwards.
-	Source_INCREMENTAL_TRUE Source_Incremental = 1
-	// Canaries start on such a build, and only a clean one ships.
-	Source_INCREMENTAL_CONFIRMED Source_Incremental = 2
-)
-
-// Enum value maps for Source_Incremental.
-var (
-	Source_Incremental_name = map[int32]string{
-		0: "INCREMENTAL_FALSE",
-		1: "INCREMENTAL_TRUE",
-		2: "INCREMENTAL_CONFIRMED",
-	}
-	Source_Incremental_value = map[string]int32{
-		"INCREMENTAL_FALSE":     0,
-		"INCREMENTAL_TRUE":      1,
-		"INCREMENTAL_CONFIRMED": 2,
-	}
-)
-
-func (x Source_Incremental) Enum() *Source_Incremental {
-	p := new(Source_Incremental)
-	*p = x
-	return p
-}
-
-func (x Source_Incremental) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Source_Incremental) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[4].Descriptor()
-}
-
-func (Source_Incremental) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[4]
-}
-
-func (x Source_Incremental) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Source_Incremental.Descriptor instead.
-func (Source_Incremental) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Run_Front int32
@@ -374,11 +311,11 @@ func (x Run_Front) String() string {
 }
 
 func (Run_Front) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[5].Descriptor()
+	return file_fleet_proto_enumTypes[4].Descriptor()
 }
 
 func (Run_Front) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[5]
+	return &file_fleet_proto_enumTypes[4]
 }
 
 func (x Run_Front) Number() protoreflect.EnumNumber {
@@ -387,7 +324,7 @@ func (x Run_Front) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Front.Descriptor instead.
 func (Run_Front) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Run_Replace int32
@@ -422,11 +359,11 @@ func (x Run_Replace) String() string {
 }
 
 func (Run_Replace) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[6].Descriptor()
+	return file_fleet_proto_enumTypes[5].Descriptor()
 }
 
 func (Run_Replace) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[6]
+	return &file_fleet_proto_enumTypes[5]
 }
 
 func (x Run_Replace) Number() protoreflect.EnumNumber {
@@ -435,7 +372,7 @@ func (x Run_Replace) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Replace.Descriptor instead.
 func (Run_Replace) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{16, 1}
 }
 
 type Run_Runtime int32
@@ -469,11 +406,11 @@ func (x Run_Runtime) String() string {
 }
 
 func (Run_Runtime) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[7].Descriptor()
+	return file_fleet_proto_enumTypes[6].Descriptor()
 }
 
 func (Run_Runtime) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[7]
+	return &file_fleet_proto_enumTypes[6]
 }
 
 func (x Run_Runtime) Number() protoreflect.EnumNumber {
@@ -482,7 +419,7 @@ func (x Run_Runtime) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Runtime.Descriptor instead.
 func (Run_Runtime) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17, 2}
+	return file_fleet_proto_rawDescGZIP(), []int{16, 2}
 }
 
 type CanaryRun_Result int32
@@ -524,11 +461,11 @@ func (x CanaryRun_Result) String() string {
 }
 
 func (CanaryRun_Result) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[8].Descriptor()
+	return file_fleet_proto_enumTypes[7].Descriptor()
 }
 
 func (CanaryRun_Result) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[8]
+	return &file_fleet_proto_enumTypes[7]
 }
 
 func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
@@ -537,121 +474,7 @@ func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CanaryRun_Result.Descriptor instead.
 func (CanaryRun_Result) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{30, 0}
-}
-
-type Stage_Priority int32
-
-const (
-	// Hosts are to run the build now.
-	Stage_PRIORITY_UNSPECIFIED Stage_Priority = 0
-	// It is a good build that they should be running already, as after a rollback.
-	Stage_PRIORITY_ROLLBACK Stage_Priority = 1
-	// A later train or a canary run needs it.
-	Stage_PRIORITY_NEXT Stage_Priority = 2
-	// Nobody is waiting for it.
-	Stage_PRIORITY_SPARE Stage_Priority = 3
-)
-
-// Enum value maps for Stage_Priority.
-var (
-	Stage_Priority_name = map[int32]string{
-		0: "PRIORITY_UNSPECIFIED",
-		1: "PRIORITY_ROLLBACK",
-		2: "PRIORITY_NEXT",
-		3: "PRIORITY_SPARE",
-	}
-	Stage_Priority_value = map[string]int32{
-		"PRIORITY_UNSPECIFIED": 0,
-		"PRIORITY_ROLLBACK":    1,
-		"PRIORITY_NEXT":        2,
-		"PRIORITY_SPARE":       3,
-	}
-)
-
-func (x Stage_Priority) Enum() *Stage_Priority {
-	p := new(Stage_Priority)
-	*p = x
-	return p
-}
-
-func (x Stage_Priority) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Stage_Priority) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[9].Descriptor()
-}
-
-func (Stage_Priority) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[9]
-}
-
-func (x Stage_Priority) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Stage_Priority.Descriptor instead.
-func (Stage_Priority) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{38, 0}
-}
-
-type SingleRun_Result int32
-
-const (
-	// Its rollout has not ended.
-	SingleRun_RESULT_UNSPECIFIED SingleRun_Result = 0
-	SingleRun_RESULT_DONE        SingleRun_Result = 1
-	// After these two, nothing of the service runs until a person has resolved the run.
-	SingleRun_RESULT_FAILED  SingleRun_Result = 2
-	SingleRun_RESULT_UNKNOWN SingleRun_Result = 3
-	// A person has said that it, or a later build, may run.
-	SingleRun_RESULT_TO_RETRY SingleRun_Result = 4
-)
-
-// Enum value maps for SingleRun_Result.
-var (
-	SingleRun_Result_name = map[int32]string{
-		0: "RESULT_UNSPECIFIED",
-		1: "RESULT_DONE",
-		2: "RESULT_FAILED",
-		3: "RESULT_UNKNOWN",
-		4: "RESULT_TO_RETRY",
-	}
-	SingleRun_Result_value = map[string]int32{
-		"RESULT_UNSPECIFIED": 0,
-		"RESULT_DONE":        1,
-		"RESULT_FAILED":      2,
-		"RESULT_UNKNOWN":     3,
-		"RESULT_TO_RETRY":    4,
-	}
-)
-
-func (x SingleRun_Result) Enum() *SingleRun_Result {
-	p := new(SingleRun_Result)
-	*p = x
-	return p
-}
-
-func (x SingleRun_Result) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (SingleRun_Result) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[10].Descriptor()
-}
-
-func (SingleRun_Result) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[10]
-}
-
-func (x SingleRun_Result) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use SingleRun_Result.Descriptor instead.
-func (SingleRun_Result) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{42, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Incident_Kind int32
@@ -688,11 +511,11 @@ func (x Incident_Kind) String() string {
 }
 
 func (Incident_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[11].Descriptor()
+	return file_fleet_proto_enumTypes[8].Descriptor()
 }
 
 func (Incident_Kind) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[11]
+	return &file_fleet_proto_enumTypes[8]
 }
 
 func (x Incident_Kind) Number() protoreflect.EnumNumber {
@@ -701,7 +524,7 @@ func (x Incident_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Incident_Kind.Descriptor instead.
 func (Incident_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{49, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type Proposal_State int32
@@ -746,11 +569,11 @@ func (x Proposal_State) String() string {
 }
 
 func (Proposal_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[12].Descriptor()
+	return file_fleet_proto_enumTypes[9].Descriptor()
 }
 
 func (Proposal_State) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[12]
+	return &file_fleet_proto_enumTypes[9]
 }
 
 func (x Proposal_State) Number() protoreflect.EnumNumber {
@@ -759,7 +582,7 @@ func (x Proposal_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Proposal_State.Descriptor instead.
 func (Proposal_State) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{54, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type Round_Outcome int32
@@ -801,11 +624,11 @@ func (x Round_Outcome) String() string {
 }
 
 func (Round_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[13].Descriptor()
+	return file_fleet_proto_enumTypes[10].Descriptor()
 }
 
 func (Round_Outcome) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[13]
+	return &file_fleet_proto_enumTypes[10]
 }
 
 func (x Round_Outcome) Number() protoreflect.EnumNumber {
@@ -814,59 +637,7 @@ func (x Round_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Round_Outcome.Descriptor instead.
 func (Round_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{59, 0}
-}
-
-type Awaited_Reason int32
-
-const (
-	// It is on its way there.
-	Awaited_REASON_NOT_LIVE Awaited_Reason = 0
-	// It is held there, and later commits wait for it.
-	Awaited_REASON_HELD Awaited_Reason = 1
-	// It is held there, and later commits ship without it.
-	Awaited_REASON_LEFT_OUT Awaited_Reason = 2
-)
-
-// Enum value maps for Awaited_Reason.
-var (
-	Awaited_Reason_name = map[int32]string{
-		0: "REASON_NOT_LIVE",
-		1: "REASON_HELD",
-		2: "REASON_LEFT_OUT",
-	}
-	Awaited_Reason_value = map[string]int32{
-		"REASON_NOT_LIVE": 0,
-		"REASON_HELD":     1,
-		"REASON_LEFT_OUT": 2,
-	}
-)
-
-func (x Awaited_Reason) Enum() *Awaited_Reason {
-	p := new(Awaited_Reason)
-	*p = x
-	return p
-}
-
-func (x Awaited_Reason) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Awaited_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[14].Descriptor()
-}
-
-func (Awaited_Reason) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[14]
-}
-
-func (x Awaited_Reason) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Awaited_Reason.Descriptor instead.
-func (Awaited_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{60, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{52, 0}
 }
 
 type Hold_Reason int32
@@ -914,11 +685,11 @@ func (x Hold_Reason) String() string {
 }
 
 func (Hold_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[15].Descriptor()
+	return file_fleet_proto_enumTypes[11].Descriptor()
 }
 
 func (Hold_Reason) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[15]
+	return &file_fleet_proto_enumTypes[11]
 }
 
 func (x Hold_Reason) Number() protoreflect.EnumNumber {
@@ -927,7 +698,7 @@ func (x Hold_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Reason.Descriptor instead.
 func (Hold_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{61, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{53, 0}
 }
 
 // Why a commit is not left out, so that the train waits for it.
@@ -980,11 +751,11 @@ func (x Hold_Guard) String() string {
 }
 
 func (Hold_Guard) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[16].Descriptor()
+	return file_fleet_proto_enumTypes[12].Descriptor()
 }
 
 func (Hold_Guard) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[16]
+	return &file_fleet_proto_enumTypes[12]
 }
 
 func (x Hold_Guard) Number() protoreflect.EnumNumber {
@@ -993,7 +764,7 @@ func (x Hold_Guard) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Guard.Descriptor instead.
 func (Hold_Guard) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{61, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{53, 1}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -1124,25 +895,21 @@ func (x *Stamp) GetClockRun() uint32 {
 
 // Anything that holds a certificate: a host, a server of Fleetwave's own, or an operator.
 type Node struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role    Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=fleetwave.v1.Role" json:"role,omitempty"`
-	Region  string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
-	Rack    string                 `protobuf:"bytes,4,opt,name=rack,proto3" json:"rack,omitempty"`
-	Address string                 `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
-	Labels  map[string]string      `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// For a host or a builder: the processor whose programs it runs, by Go's name for it. It is empty until the node has said.
-	Processor string `protobuf:"bytes,1160,opt,name=processor,proto3" json:"processor,omitempty"`
-	PublicKey []byte `protobuf:"bytes,7,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role      Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=fleetwave.v1.Role" json:"role,omitempty"`
+	Region    string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	Rack      string                 `protobuf:"bytes,4,opt,name=rack,proto3" json:"rack,omitempty"`
+	Address   string                 `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
+	Labels    map[string]string      `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	PublicKey []byte                 `protobuf:"bytes,7,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// Set for hosts only. Numbers are given out in order from 1, and are never reused for another name.
 	Number uint32 `protobuf:"varint,8,opt,name=number,proto3" json:"number,omitempty"`
 	// The state's serial at the node's last change, so that relays can ask only for what is new.
 	Version uint64 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
 	// Set while an operator keeps the host out of the count.
 	ExcludedBecause string `protobuf:"bytes,10,opt,name=excluded_because,json=excludedBecause,proto3" json:"excluded_because,omitempty"`
-	// The exclusion ends by itself, once the host reports and holds the builds that it is to run.
-	ExcludedUntilBack bool `protobuf:"varint,820,opt,name=excluded_until_back,json=excludedUntilBack,proto3" json:"excluded_until_back,omitempty"`
-	Retired           bool `protobuf:"varint,11,opt,name=retired,proto3" json:"retired,omitempty"`
+	Retired         bool   `protobuf:"varint,11,opt,name=retired,proto3" json:"retired,omitempty"`
 	// Set when the node was read from a certificate: the generation of the fleet's keys that issued it.
 	Generation uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
 	// An operator has allowed this host to retire itself, and it has done so.
@@ -1150,8 +917,6 @@ type Node struct {
 	Left     bool `protobuf:"varint,161,opt,name=left,proto3" json:"left,omitempty"`
 	// Set for an operator whose role is limited to some services. The field role is then the highest that it has for any.
 	Scope *Scope `protobuf:"bytes,21,opt,name=scope,proto3" json:"scope,omitempty"`
-	// The services for which a deployer may have unmerged code built and run. "*" stands for all.
-	Unmerged []string `protobuf:"bytes,1080,rep,name=unmerged,proto3" json:"unmerged,omitempty"`
 	// Set for an operator who signed in through an identity provider. The replicated state has no record of such a node.
 	Session *Session `protobuf:"bytes,22,opt,name=session,proto3" json:"session,omitempty"`
 	// Stands for the node's key in MemberList.revoked_serials, and is never given to another key. A host's first key has
@@ -1159,8 +924,6 @@ type Node struct {
 	KeySerial uint64 `protobuf:"varint,23,opt,name=key_serial,json=keySerial,proto3" json:"key_serial,omitempty"`
 	// The version of this record with which an operator last changed a host's labels, or zero. Certificates have it too.
 	LabelsVersion uint64 `protobuf:"varint,580,opt,name=labels_version,json=labelsVersion,proto3" json:"labels_version,omitempty"`
-	// Set while an operator wants the host's programs stopped. Each service does that in its own turn.
-	Drain         *Drain `protobuf:"bytes,1040,opt,name=drain,proto3" json:"drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1237,13 +1000,6 @@ func (x *Node) GetLabels() map[string]string {
 	return nil
 }
 
-func (x *Node) GetProcessor() string {
-	if x != nil {
-		return x.Processor
-	}
-	return ""
-}
-
 func (x *Node) GetPublicKey() []byte {
 	if x != nil {
 		return x.PublicKey
@@ -1270,13 +1026,6 @@ func (x *Node) GetExcludedBecause() string {
 		return x.ExcludedBecause
 	}
 	return ""
-}
-
-func (x *Node) GetExcludedUntilBack() bool {
-	if x != nil {
-		return x.ExcludedUntilBack
-	}
-	return false
 }
 
 func (x *Node) GetRetired() bool {
@@ -1314,13 +1063,6 @@ func (x *Node) GetScope() *Scope {
 	return nil
 }
 
-func (x *Node) GetUnmerged() []string {
-	if x != nil {
-		return x.Unmerged
-	}
-	return nil
-}
-
 func (x *Node) GetSession() *Session {
 	if x != nil {
 		return x.Session
@@ -1342,74 +1084,6 @@ func (x *Node) GetLabelsVersion() uint64 {
 	return 0
 }
 
-func (x *Node) GetDrain() *Drain {
-	if x != nil {
-		return x.Drain
-	}
-	return nil
-}
-
-type Drain struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	By     string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
-	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	// When it ends by itself. Absent if only an order ends it.
-	Until         *Stamp `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Drain) Reset() {
-	*x = Drain{}
-	mi := &file_fleet_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Drain) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Drain) ProtoMessage() {}
-
-func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Drain.ProtoReflect.Descriptor instead.
-func (*Drain) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Drain) GetBy() string {
-	if x != nil {
-		return x.By
-	}
-	return ""
-}
-
-func (x *Drain) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
-func (x *Drain) GetUntil() *Stamp {
-	if x != nil {
-		return x.Until
-	}
-	return nil
-}
-
 type Scope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The role for all other services, and for the fleet itself. It may be unspecified.
@@ -1421,7 +1095,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_fleet_proto_msgTypes[4]
+	mi := &file_fleet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1107,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[4]
+	mi := &file_fleet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1120,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{4}
+	return file_fleet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Scope) GetEverywhere() Role {
@@ -1473,7 +1147,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_fleet_proto_msgTypes[5]
+	mi := &file_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1159,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[5]
+	mi := &file_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1172,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{5}
+	return file_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Session) GetSignOuts() uint32 {
@@ -1537,7 +1211,7 @@ type MemberList struct {
 
 func (x *MemberList) Reset() {
 	*x = MemberList{}
-	mi := &file_fleet_proto_msgTypes[6]
+	mi := &file_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1223,7 @@ func (x *MemberList) String() string {
 func (*MemberList) ProtoMessage() {}
 
 func (x *MemberList) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[6]
+	mi := &file_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1236,7 @@ func (x *MemberList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberList.ProtoReflect.Descriptor instead.
 func (*MemberList) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{6}
+	return file_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MemberList) GetVersion() uint64 {
@@ -1652,7 +1326,7 @@ type SerialRange struct {
 
 func (x *SerialRange) Reset() {
 	*x = SerialRange{}
-	mi := &file_fleet_proto_msgTypes[7]
+	mi := &file_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1338,7 @@ func (x *SerialRange) String() string {
 func (*SerialRange) ProtoMessage() {}
 
 func (x *SerialRange) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[7]
+	mi := &file_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1351,7 @@ func (x *SerialRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SerialRange.ProtoReflect.Descriptor instead.
 func (*SerialRange) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{7}
+	return file_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SerialRange) GetFirst() uint64 {
@@ -1711,7 +1385,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_fleet_proto_msgTypes[8]
+	mi := &file_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1397,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[8]
+	mi := &file_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1410,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{8}
+	return file_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Keys) GetGeneration() uint32 {
@@ -1792,7 +1466,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_fleet_proto_msgTypes[9]
+	mi := &file_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1478,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[9]
+	mi := &file_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1491,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{9}
+	return file_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Envelope) GetPublicKey() []byte {
@@ -1846,7 +1520,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_fleet_proto_msgTypes[10]
+	mi := &file_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1532,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[10]
+	mi := &file_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1545,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{10}
+	return file_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Limits) GetHostMbit() float64 {
@@ -1906,7 +1580,7 @@ type WanLimit struct {
 
 func (x *WanLimit) Reset() {
 	*x = WanLimit{}
-	mi := &file_fleet_proto_msgTypes[11]
+	mi := &file_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +1592,7 @@ func (x *WanLimit) String() string {
 func (*WanLimit) ProtoMessage() {}
 
 func (x *WanLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[11]
+	mi := &file_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +1605,7 @@ func (x *WanLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WanLimit.ProtoReflect.Descriptor instead.
 func (*WanLimit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{11}
+	return file_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WanLimit) GetRegionA() string {
@@ -1966,8 +1640,6 @@ type Service struct {
 	Policy *Policy   `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
 	// The URLs that get a webhook for every ending and withdrawal.
 	Notify []string `protobuf:"bytes,6,rep,name=notify,proto3" json:"notify,omitempty"`
-	// The services in which a commit must be live or ignored before it reaches any host of this one.
-	After []string `protobuf:"bytes,1120,rep,name=after,proto3" json:"after,omitempty"`
 	// The order in which parts of the fleet get each release. Empty for a service that rolls out everywhere at once.
 	Stages []*RolloutStage `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The file says that run.replace is start-first. A program with run.data or a writable mount needs this, or stop-first.
@@ -1978,7 +1650,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +1662,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +1675,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{12}
+	return file_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Service) GetName() string {
@@ -2048,13 +1720,6 @@ func (x *Service) GetNotify() []string {
 	return nil
 }
 
-func (x *Service) GetAfter() []string {
-	if x != nil {
-		return x.After
-	}
-	return nil
-}
-
 func (x *Service) GetStages() []*RolloutStage {
 	if x != nil {
 		return x.Stages
@@ -2086,7 +1751,7 @@ type RolloutStage struct {
 
 func (x *RolloutStage) Reset() {
 	*x = RolloutStage{}
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +1763,7 @@ func (x *RolloutStage) String() string {
 func (*RolloutStage) ProtoMessage() {}
 
 func (x *RolloutStage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +1776,7 @@ func (x *RolloutStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutStage.ProtoReflect.Descriptor instead.
 func (*RolloutStage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{13}
+	return file_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RolloutStage) GetName() string {
@@ -2165,7 +1830,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +1842,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +1855,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14}
+	return file_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Window) GetDays() []uint32 {
@@ -2243,18 +1908,8 @@ type Source struct {
 	Paths []string `protobuf:"bytes,23,rep,name=paths,proto3" json:"paths,omitempty"`
 	// What an image that the build leaves must be for, such as linux/arm64. Empty means the builder's own.
 	Platform string `protobuf:"bytes,660,opt,name=platform,proto3" json:"platform,omitempty"`
-	// Each commit is built once for each of these. If there are none it is built once, by any builder.
-	Processors []string `protobuf:"bytes,1160,rep,name=processors,proto3" json:"processors,omitempty"`
-	// Any builder may build for any of them. Otherwise it builds only for its own.
-	CrossCompile bool `protobuf:"varint,1161,opt,name=cross_compile,json=crossCompile,proto3" json:"cross_compile,omitempty"`
 	// Builders fetch no tags, and checkouts have none.
 	WithoutTags bool `protobuf:"varint,661,opt,name=without_tags,json=withoutTags,proto3" json:"without_tags,omitempty"`
-	// The repositories of the submodules that builders fetch, by their paths in the checkout.
-	Submodules map[string]string `protobuf:"bytes,930,rep,name=submodules,proto3" json:"submodules,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Builders fetch the files of Git LFS.
-	Lfs bool `protobuf:"varint,931,opt,name=lfs,proto3" json:"lfs,omitempty"`
-	// Every checkout is an ordinary folder at its true path, with every file newly written.
-	PlainCheckout bool `protobuf:"varint,932,opt,name=plain_checkout,json=plainCheckout,proto3" json:"plain_checkout,omitempty"`
 	// Absent unless commits are to get statuses.
 	Forge *Forge `protobuf:"bytes,250,opt,name=forge,proto3" json:"forge,omitempty"`
 	// Trains may leave out a commit that has lost a round, although on_culprit is not revert, which always allows that.
@@ -2262,21 +1917,14 @@ type Source struct {
 	// How long a commit must have been failing before it is reverted. See fleet.RevertAfter for the default.
 	RevertAfterMs *int64 `protobuf:"varint,521,opt,name=revert_after_ms,json=revertAfterMs,proto3,oneof" json:"revert_after_ms,omitempty"`
 	// Git pathspecs. A commit that changes a matching file, such as a migration, is never left out or reverted.
-	InOrder     []string           `protobuf:"bytes,522,rep,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
-	Incremental Source_Incremental `protobuf:"varint,950,opt,name=incremental,proto3,enum=fleetwave.v1.Source_Incremental" json:"incremental,omitempty"`
-	// Patterns as in paths, which follow the usual build files. A change to a matching file is built clean.
-	CleanOn []string `protobuf:"bytes,951,rep,name=clean_on,json=cleanOn,proto3" json:"clean_on,omitempty"`
-	// The least time between a builder's checks of incremental builds. Set only with INCREMENTAL_TRUE.
-	AuditEveryMs int64 `protobuf:"varint,952,opt,name=audit_every_ms,json=auditEveryMs,proto3" json:"audit_every_ms,omitempty"`
-	// The processes that a good build leaves, such as Bazel's server, live on for the next build in its tree.
-	KeepServer    bool `protobuf:"varint,953,opt,name=keep_server,json=keepServer,proto3" json:"keep_server,omitempty"`
+	InOrder       []string `protobuf:"bytes,522,rep,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +1936,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +1949,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15}
+	return file_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Source) GetRepository() string {
@@ -2388,44 +2036,9 @@ func (x *Source) GetPlatform() string {
 	return ""
 }
 
-func (x *Source) GetProcessors() []string {
-	if x != nil {
-		return x.Processors
-	}
-	return nil
-}
-
-func (x *Source) GetCrossCompile() bool {
-	if x != nil {
-		return x.CrossCompile
-	}
-	return false
-}
-
 func (x *Source) GetWithoutTags() bool {
 	if x != nil {
 		return x.WithoutTags
-	}
-	return false
-}
-
-func (x *Source) GetSubmodules() map[string]string {
-	if x != nil {
-		return x.Submodules
-	}
-	return nil
-}
-
-func (x *Source) GetLfs() bool {
-	if x != nil {
-		return x.Lfs
-	}
-	return false
-}
-
-func (x *Source) GetPlainCheckout() bool {
-	if x != nil {
-		return x.PlainCheckout
 	}
 	return false
 }
@@ -2458,34 +2071,6 @@ func (x *Source) GetInOrder() []string {
 	return nil
 }
 
-func (x *Source) GetIncremental() Source_Incremental {
-	if x != nil {
-		return x.Incremental
-	}
-	return Source_INCREMENTAL_FALSE
-}
-
-func (x *Source) GetCleanOn() []string {
-	if x != nil {
-		return x.CleanOn
-	}
-	return nil
-}
-
-func (x *Source) GetAuditEveryMs() int64 {
-	if x != nil {
-		return x.AuditEveryMs
-	}
-	return 0
-}
-
-func (x *Source) GetKeepServer() bool {
-	if x != nil {
-		return x.KeepServer
-	}
-	return false
-}
-
 // A Forge is the site that hosts a repository.
 type Forge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2509,7 +2094,7 @@ type Forge struct {
 
 func (x *Forge) Reset() {
 	*x = Forge{}
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2106,7 @@ func (x *Forge) String() string {
 func (*Forge) ProtoMessage() {}
 
 func (x *Forge) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2119,7 @@ func (x *Forge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forge.ProtoReflect.Descriptor instead.
 func (*Forge) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16}
+	return file_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Forge) GetKind() string {
@@ -2592,8 +2177,6 @@ type Run struct {
 	// Started in the build's folder.
 	Command []string          `protobuf:"bytes,1,rep,name=command,proto3" json:"command,omitempty"`
 	Env     map[string]string `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The program is to exit, as a migration does. Each build runs at most once, on one host.
-	Once bool `protobuf:"varint,1120,opt,name=once,proto3" json:"once,omitempty"`
 	// The variables that come from secrets, by the variable's name.
 	Secrets map[string]*SecretRef `protobuf:"bytes,90,rep,name=secrets,proto3" json:"secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Each override that selects a host replaces variables there, in order.
@@ -2626,15 +2209,13 @@ type Run struct {
 	MaxDraining uint32 `protobuf:"varint,621,opt,name=max_draining,json=maxDraining,proto3" json:"max_draining,omitempty"`
 	// The stop signal goes to the command's own process, and to the others only once that has exited.
 	SignalMainFirst bool `protobuf:"varint,622,opt,name=signal_main_first,json=signalMainFirst,proto3" json:"signal_main_first,omitempty"`
-	// Absent unless the front tells load balancers whether to send clients.
-	Advertise     *Advertise `protobuf:"bytes,1040,opt,name=advertise,proto3" json:"advertise,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2227,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2240,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17}
+	return file_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Run) GetCommand() []string {
@@ -2674,13 +2255,6 @@ func (x *Run) GetEnv() map[string]string {
 		return x.Env
 	}
 	return nil
-}
-
-func (x *Run) GetOnce() bool {
-	if x != nil {
-		return x.Once
-	}
-	return false
 }
 
 func (x *Run) GetSecrets() map[string]*SecretRef {
@@ -2816,67 +2390,6 @@ func (x *Run) GetSignalMainFirst() bool {
 	return false
 }
 
-func (x *Run) GetAdvertise() *Advertise {
-	if x != nil {
-		return x.Advertise
-	}
-	return nil
-}
-
-type Advertise struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Every http front of the service answers this path itself.
-	Path string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	// For how long the path fails before a planned stop, while the program still serves.
-	LeadMs        int64 `protobuf:"varint,2,opt,name=lead_ms,json=leadMs,proto3" json:"lead_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Advertise) Reset() {
-	*x = Advertise{}
-	mi := &file_fleet_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Advertise) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Advertise) ProtoMessage() {}
-
-func (x *Advertise) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Advertise.ProtoReflect.Descriptor instead.
-func (*Advertise) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *Advertise) GetPath() string {
-	if x != nil {
-		return x.Path
-	}
-	return ""
-}
-
-func (x *Advertise) GetLeadMs() int64 {
-	if x != nil {
-		return x.LeadMs
-	}
-	return 0
-}
-
 // A port that a program listens on besides $PORT.
 type Port struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2892,7 +2405,7 @@ type Port struct {
 
 func (x *Port) Reset() {
 	*x = Port{}
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +2417,7 @@ func (x *Port) String() string {
 func (*Port) ProtoMessage() {}
 
 func (x *Port) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +2430,7 @@ func (x *Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Port.ProtoReflect.Descriptor instead.
 func (*Port) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{19}
+	return file_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Port) GetListen() string {
@@ -2955,7 +2468,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +2480,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +2493,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{20}
+	return file_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Resources) GetMemoryBytes() int64 {
@@ -3016,7 +2529,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +2541,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +2554,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Override) GetHosts() *Selector {
@@ -3080,7 +2593,7 @@ type SecretRef struct {
 
 func (x *SecretRef) Reset() {
 	*x = SecretRef{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +2605,7 @@ func (x *SecretRef) String() string {
 func (*SecretRef) ProtoMessage() {}
 
 func (x *SecretRef) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +2618,7 @@ func (x *SecretRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretRef.ProtoReflect.Descriptor instead.
 func (*SecretRef) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SecretRef) GetName() string {
@@ -3147,17 +2660,14 @@ type Health struct {
 	Failures       uint32 `protobuf:"varint,5,opt,name=failures,proto3" json:"failures,omitempty"`
 	StartTimeoutMs int64  `protobuf:"varint,6,opt,name=start_timeout_ms,json=startTimeoutMs,proto3" json:"start_timeout_ms,omitempty"`
 	// Sent with the request for http_path. Host may be among them.
-	Headers map[string]string `protobuf:"bytes,640,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// A candidate loses its traffic at its first failure, instead of its second. That halves what a crashing build answers. It is off because
-	// one accident then ends a sound build's rollout. Turn it on where a wrong answer costs more than that. See journal/crashing-builds.md.
-	FailFast      bool `protobuf:"varint,740,opt,name=fail_fast,json=failFast,proto3" json:"fail_fast,omitempty"`
+	Headers       map[string]string `protobuf:"bytes,640,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +2679,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +2692,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23}
+	return file_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Health) GetHttpPath() string {
@@ -3234,13 +2744,6 @@ func (x *Health) GetHeaders() map[string]string {
 	return nil
 }
 
-func (x *Health) GetFailFast() bool {
-	if x != nil {
-		return x.FailFast
-	}
-	return false
-}
-
 // A host matches if, for every key, its label has one of the values. "region", "rack" and "name" count as labels.
 type Selector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3251,7 +2754,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +2766,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +2779,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{24}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Selector) GetLabels() map[string]*Values {
@@ -3287,17 +2790,15 @@ func (x *Selector) GetLabels() map[string]*Values {
 }
 
 type Values struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	AnyOf []string               `protobuf:"bytes,1,rep,name=any_of,json=anyOf,proto3" json:"any_of,omitempty"`
-	// If this is set, any_of may be empty. Only orders and queries take it, since the agents of 0.1.1 would misread it in a goal.
-	NoneOf        []string `protobuf:"bytes,820,rep,name=none_of,json=noneOf,proto3" json:"none_of,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AnyOf         []string               `protobuf:"bytes,1,rep,name=any_of,json=anyOf,proto3" json:"any_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +2810,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,19 +2823,12 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{25}
+	return file_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Values) GetAnyOf() []string {
 	if x != nil {
 		return x.AnyOf
-	}
-	return nil
-}
-
-func (x *Values) GetNoneOf() []string {
-	if x != nil {
-		return x.NoneOf
 	}
 	return nil
 }
@@ -3358,20 +2852,14 @@ type Policy struct {
 	MaxUnavailable        *Amount `protobuf:"bytes,160,opt,name=max_unavailable,json=maxUnavailable,proto3" json:"max_unavailable,omitempty"`
 	MaxUnavailablePerRack *Amount `protobuf:"bytes,161,opt,name=max_unavailable_per_rack,json=maxUnavailablePerRack,proto3" json:"max_unavailable_per_rack,omitempty"`
 	// Absent if silent hosts count however long they have been gone.
-	IgnoreSilent *IgnoreSilent `protobuf:"bytes,162,opt,name=ignore_silent,json=ignoreSilent,proto3" json:"ignore_silent,omitempty"`
-	// If set, a host that is this far behind the others leaves that rollout's count, within ignore_silent.max.
-	IgnoreSlowAfterMs int64 `protobuf:"varint,820,opt,name=ignore_slow_after_ms,json=ignoreSlowAfterMs,proto3" json:"ignore_slow_after_ms,omitempty"`
-	// By label: the most hosts with one value of it that may be switching at once.
-	MaxUnavailablePer map[string]*Amount `protobuf:"bytes,1040,rep,name=max_unavailable_per,json=maxUnavailablePer,proto3" json:"max_unavailable_per,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// By label: how many hosts with each value must stay healthy. The default is one for a label of max_unavailable_per.
-	KeepHealthy   map[string]uint32 `protobuf:"bytes,1041,rep,name=keep_healthy,json=keepHealthy,proto3" json:"keep_healthy,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	IgnoreSilent  *IgnoreSilent `protobuf:"bytes,162,opt,name=ignore_silent,json=ignoreSilent,proto3" json:"ignore_silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +2871,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +2884,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{26}
+	return file_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Policy) GetWavesPercent() []float64 {
@@ -3476,27 +2964,6 @@ func (x *Policy) GetIgnoreSilent() *IgnoreSilent {
 	return nil
 }
 
-func (x *Policy) GetIgnoreSlowAfterMs() int64 {
-	if x != nil {
-		return x.IgnoreSlowAfterMs
-	}
-	return 0
-}
-
-func (x *Policy) GetMaxUnavailablePer() map[string]*Amount {
-	if x != nil {
-		return x.MaxUnavailablePer
-	}
-	return nil
-}
-
-func (x *Policy) GetKeepHealthy() map[string]uint32 {
-	if x != nil {
-		return x.KeepHealthy
-	}
-	return nil
-}
-
 // A number of hosts, given either as such or as a share of some whole.
 type Amount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3508,7 +2975,7 @@ type Amount struct {
 
 func (x *Amount) Reset() {
 	*x = Amount{}
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +2987,7 @@ func (x *Amount) String() string {
 func (*Amount) ProtoMessage() {}
 
 func (x *Amount) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3000,7 @@ func (x *Amount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amount.ProtoReflect.Descriptor instead.
 func (*Amount) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{27}
+	return file_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Amount) GetHosts() uint32 {
@@ -3561,7 +3028,7 @@ type IgnoreSilent struct {
 
 func (x *IgnoreSilent) Reset() {
 	*x = IgnoreSilent{}
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +3040,7 @@ func (x *IgnoreSilent) String() string {
 func (*IgnoreSilent) ProtoMessage() {}
 
 func (x *IgnoreSilent) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +3053,7 @@ func (x *IgnoreSilent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IgnoreSilent.ProtoReflect.Descriptor instead.
 func (*IgnoreSilent) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{28}
+	return file_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IgnoreSilent) GetAfterMs() int64 {
@@ -3608,17 +3075,14 @@ type Canaries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hosts *Selector              `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// How many of them run one build together.
-	GroupSize uint32 `protobuf:"varint,2,opt,name=group_size,json=groupSize,proto3" json:"group_size,omitempty"`
-	// For each of these times, so many canaries try no commits, and keep a stable release for that long.
-	KeepMs        []int64 `protobuf:"varint,1080,rep,packed,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`
-	KeepHosts     uint32  `protobuf:"varint,1081,opt,name=keep_hosts,json=keepHosts,proto3" json:"keep_hosts,omitempty"`
+	GroupSize     uint32 `protobuf:"varint,2,opt,name=group_size,json=groupSize,proto3" json:"group_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Canaries) Reset() {
 	*x = Canaries{}
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3630,7 +3094,7 @@ func (x *Canaries) String() string {
 func (*Canaries) ProtoMessage() {}
 
 func (x *Canaries) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3643,7 +3107,7 @@ func (x *Canaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canaries.ProtoReflect.Descriptor instead.
 func (*Canaries) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{29}
+	return file_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Canaries) GetHosts() *Selector {
@@ -3656,20 +3120,6 @@ func (x *Canaries) GetHosts() *Selector {
 func (x *Canaries) GetGroupSize() uint32 {
 	if x != nil {
 		return x.GroupSize
-	}
-	return 0
-}
-
-func (x *Canaries) GetKeepMs() []int64 {
-	if x != nil {
-		return x.KeepMs
-	}
-	return nil
-}
-
-func (x *Canaries) GetKeepHosts() uint32 {
-	if x != nil {
-		return x.KeepHosts
 	}
 	return 0
 }
@@ -3719,16 +3169,14 @@ type CanaryRun struct {
 	// The commit on whose trial the run is.
 	Trial string `protobuf:"bytes,520,opt,name=trial,proto3" json:"trial,omitempty"`
 	// For a cancelled run: it was no longer wanted, which says nothing about the build or the hosts.
-	Superseded bool `protobuf:"varint,521,opt,name=superseded,proto3" json:"superseded,omitempty"`
-	// Set if it is longer than the service's bake, because a fault has outlasted that.
-	LongBakeMs    int64 `protobuf:"varint,760,opt,name=long_bake_ms,json=longBakeMs,proto3" json:"long_bake_ms,omitempty"`
+	Superseded    bool `protobuf:"varint,521,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CanaryRun) Reset() {
 	*x = CanaryRun{}
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3740,7 +3188,7 @@ func (x *CanaryRun) String() string {
 func (*CanaryRun) ProtoMessage() {}
 
 func (x *CanaryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3753,7 +3201,7 @@ func (x *CanaryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRun.ProtoReflect.Descriptor instead.
 func (*CanaryRun) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{30}
+	return file_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CanaryRun) GetId() string {
@@ -3927,13 +3375,6 @@ func (x *CanaryRun) GetSuperseded() bool {
 	return false
 }
 
-func (x *CanaryRun) GetLongBakeMs() int64 {
-	if x != nil {
-		return x.LongBakeMs
-	}
-	return 0
-}
-
 type TrafficPolicy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Verdicts are shown and recorded, but they neither roll a build back nor hold a wave.
@@ -3946,7 +3387,7 @@ type TrafficPolicy struct {
 
 func (x *TrafficPolicy) Reset() {
 	*x = TrafficPolicy{}
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +3399,7 @@ func (x *TrafficPolicy) String() string {
 func (*TrafficPolicy) ProtoMessage() {}
 
 func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +3412,7 @@ func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficPolicy.ProtoReflect.Descriptor instead.
 func (*TrafficPolicy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{31}
+	return file_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TrafficPolicy) GetObserveOnly() bool {
@@ -4000,7 +3441,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4012,7 +3453,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4025,7 +3466,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{32}
+	return file_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RequestCounts) GetFailed() uint64 {
@@ -4071,7 +3512,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +3524,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +3537,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{33}
+	return file_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Comparison) GetName() string {
@@ -4214,20 +3655,14 @@ type Build struct {
 	// Deprecated: Marked as deprecated in fleet.proto.
 	Disputed bool `protobuf:"varint,20,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// Deprecated: Marked as deprecated in fleet.proto.
-	Questioned bool `protobuf:"varint,21,opt,name=questioned,proto3" json:"questioned,omitempty"`
-	// Set for a bundle. Its stores are those of the variant that has the fewest, and its size is that of the largest.
-	Variants []*Variant `protobuf:"bytes,1160,rep,name=variants,proto3" json:"variants,omitempty"`
-	// The only processor that can run it, if its publisher could tell.
-	Processor string `protobuf:"bytes,1161,opt,name=processor,proto3" json:"processor,omitempty"`
-	// It was registered as a variant of a bundle.
-	IsVariant     bool `protobuf:"varint,1162,opt,name=is_variant,json=isVariant,proto3" json:"is_variant,omitempty"`
+	Questioned    bool `protobuf:"varint,21,opt,name=questioned,proto3" json:"questioned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4239,7 +3674,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4252,7 +3687,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{34}
+	return file_fleet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Build) GetId() string {
@@ -4356,142 +3791,6 @@ func (x *Build) GetQuestioned() bool {
 	return false
 }
 
-func (x *Build) GetVariants() []*Variant {
-	if x != nil {
-		return x.Variants
-	}
-	return nil
-}
-
-func (x *Build) GetProcessor() string {
-	if x != nil {
-		return x.Processor
-	}
-	return ""
-}
-
-func (x *Build) GetIsVariant() bool {
-	if x != nil {
-		return x.IsVariant
-	}
-	return false
-}
-
-// A build that consists of a variant for each of several processors. It has no bytes of its own, and its id is a hash of their ids.
-type Bundle struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// In order of processor.
-	Variants      []*Variant `protobuf:"bytes,2,rep,name=variants,proto3" json:"variants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Bundle) Reset() {
-	*x = Bundle{}
-	mi := &file_fleet_proto_msgTypes[35]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Bundle) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Bundle) ProtoMessage() {}
-
-func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[35]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
-func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{35}
-}
-
-func (x *Bundle) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *Bundle) GetVariants() []*Variant {
-	if x != nil {
-		return x.Variants
-	}
-	return nil
-}
-
-// The ordinary build that the hosts with one processor fetch and run in place of a bundle.
-type Variant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Processor     string                 `protobuf:"bytes,1,opt,name=processor,proto3" json:"processor,omitempty"`
-	Build         string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
-	SizeBytes     int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Variant) Reset() {
-	*x = Variant{}
-	mi := &file_fleet_proto_msgTypes[36]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Variant) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Variant) ProtoMessage() {}
-
-func (x *Variant) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[36]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Variant.ProtoReflect.Descriptor instead.
-func (*Variant) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{36}
-}
-
-func (x *Variant) GetProcessor() string {
-	if x != nil {
-		return x.Processor
-	}
-	return ""
-}
-
-func (x *Variant) GetBuild() string {
-	if x != nil {
-		return x.Build
-	}
-	return ""
-}
-
-func (x *Variant) GetSizeBytes() int64 {
-	if x != nil {
-		return x.SizeBytes
-	}
-	return 0
-}
-
 // A build and the way to run it. This is what a host activates.
 type Release struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4507,21 +3806,17 @@ type Release struct {
 	SettingsRevision uint32 `protobuf:"varint,90,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	// Counts a service's releases as they enter the first stage, and stays the same in the later ones.
 	Sequence uint64 `protobuf:"varint,170,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// Set if the build is of a pinned ref. That pointed to built_from, and commit is the newest of the branch that it contains.
-	Ref string `protobuf:"bytes,1080,opt,name=ref,proto3" json:"ref,omitempty"`
 	// Set if the build leaves out commits that a later commit reverts: those, and the commit that it was built from, which
 	// the repository has under refs/fleetwave/.
-	Without   []string `protobuf:"bytes,20,rep,name=without,proto3" json:"without,omitempty"`
-	BuiltFrom string   `protobuf:"bytes,21,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
-	// Only on a host, which has put its own variant in build and size_bytes: the bundle that the goal names.
-	Bundle        string `protobuf:"bytes,1160,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Without       []string `protobuf:"bytes,20,rep,name=without,proto3" json:"without,omitempty"`
+	BuiltFrom     string   `protobuf:"bytes,21,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +3828,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +3841,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{37}
+	return file_fleet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Release) GetId() string {
@@ -4605,13 +3900,6 @@ func (x *Release) GetSequence() uint64 {
 	return 0
 }
 
-func (x *Release) GetRef() string {
-	if x != nil {
-		return x.Ref
-	}
-	return ""
-}
-
 func (x *Release) GetWithout() []string {
 	if x != nil {
 		return x.Without
@@ -4626,13 +3914,6 @@ func (x *Release) GetBuiltFrom() string {
 	return ""
 }
 
-func (x *Release) GetBundle() string {
-	if x != nil {
-		return x.Bundle
-	}
-	return ""
-}
-
 // A build to fetch ahead of need.
 type Stage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -4640,21 +3921,21 @@ type Stage struct {
 	SizeBytes int64                  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// The build that the fleet holds, against which this one is best sent. Empty if there is none.
 	Base string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
-	// Deprecated: Marked as deprecated in fleet.proto.
+	// A host sets this on a good build that it should already be running, as after a rollback. The build is then fetched
+	// before those of other services.
 	Urgent bool `protobuf:"varint,4,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// Only the hosts of one assignment's group fetch this build, so they use the group's own swarm. In a catalogue it
 	// means that stores should fetch the build from each other, and from hosts only as a last resort.
 	ForGroup bool `protobuf:"varint,100,opt,name=for_group,json=forGroup,proto3" json:"for_group,omitempty"`
 	// Only in a catalogue: some store has the whole build, so fetching it is sure to get somewhere.
-	Stored        bool           `protobuf:"varint,101,opt,name=stored,proto3" json:"stored,omitempty"`
-	Priority      Stage_Priority `protobuf:"varint,860,opt,name=priority,proto3,enum=fleetwave.v1.Stage_Priority" json:"priority,omitempty"`
+	Stored        bool `protobuf:"varint,101,opt,name=stored,proto3" json:"stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4666,7 +3947,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4679,7 +3960,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{38}
+	return file_fleet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Stage) GetBuild() string {
@@ -4703,7 +3984,6 @@ func (x *Stage) GetBase() string {
 	return ""
 }
 
-// Deprecated: Marked as deprecated in fleet.proto.
 func (x *Stage) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
@@ -4725,13 +4005,6 @@ func (x *Stage) GetStored() bool {
 	return false
 }
 
-func (x *Stage) GetPriority() Stage_Priority {
-	if x != nil {
-		return x.Priority
-	}
-	return Stage_PRIORITY_UNSPECIFIED
-}
-
 // What the hosts of one service are to run. It travels signed, and a host keeps the one with the highest epoch on disk.
 type Goal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -4750,16 +4023,12 @@ type Goal struct {
 	// For each group that this goal leaves unchanged, the epoch of the last goal that changed it. Permits are tied to that
 	// epoch, so a change to one group does not void the permits of another.
 	UnchangedSince map[string]uint64 `protobuf:"bytes,7,rep,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// With run.once: the latest run. Such a goal has no stable release, since no host may start that again.
-	SingleRun *SingleRun `protobuf:"bytes,1120,opt,name=single_run,json=singleRun,proto3" json:"single_run,omitempty"`
 	// The builds that every member should fetch, most urgent first.
 	Stage []*Stage `protobuf:"bytes,9,rep,name=stage,proto3" json:"stage,omitempty"`
 	// The variables of settings that are about to roll out, if they use secrets, so that members can fetch those early.
 	UpcomingSecrets *Run `protobuf:"bytes,90,opt,name=upcoming_secrets,json=upcomingSecrets,proto3" json:"upcoming_secrets,omitempty"`
 	// The builds most recently withdrawn after a success.
 	Withdrawn []string `protobuf:"bytes,10,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	// Those of them that only followed an earlier service's rollback, and so are not barred.
-	Blameless []string `protobuf:"bytes,1340,rep,name=blameless,proto3" json:"blameless,omitempty"`
 	// The service has been deleted, and no host is to run it.
 	Deleted bool `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// If this is set, hosts report their requests, and relays compare those of each candidate with the stable release's.
@@ -4774,20 +4043,16 @@ type Goal struct {
 	OlderGood []string `protobuf:"bytes,14,rep,name=older_good,json=olderGood,proto3" json:"older_good,omitempty"`
 	// This only tells hosts that it does not select to leave the service. Members ignore it.
 	Dismissal bool `protobuf:"varint,600,opt,name=dismissal,proto3" json:"dismissal,omitempty"`
-	// The bundles among the builds that the goal names. A build that only some of the members can run is here too, as its own only variant.
-	Bundles []*Bundle `protobuf:"bytes,1160,rep,name=bundles,proto3" json:"bundles,omitempty"`
 	// An operator's order: a program of a release with this sequence or a lower one, if that has been rolled back, is stopped before its
 	// successor starts.
 	StopFirstThrough uint64 `protobuf:"varint,640,opt,name=stop_first_through,json=stopFirstThrough,proto3" json:"stop_first_through,omitempty"`
-	// Absent if no host's switch is deferred.
-	Deferral      *Deferral `protobuf:"bytes,1040,opt,name=deferral,proto3" json:"deferral,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Goal) Reset() {
 	*x = Goal{}
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4799,7 +4064,7 @@ func (x *Goal) String() string {
 func (*Goal) ProtoMessage() {}
 
 func (x *Goal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4812,7 +4077,7 @@ func (x *Goal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goal.ProtoReflect.Descriptor instead.
 func (*Goal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{39}
+	return file_fleet_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Goal) GetService() string {
@@ -4864,13 +4129,6 @@ func (x *Goal) GetUnchangedSince() map[string]uint64 {
 	return nil
 }
 
-func (x *Goal) GetSingleRun() *SingleRun {
-	if x != nil {
-		return x.SingleRun
-	}
-	return nil
-}
-
 func (x *Goal) GetStage() []*Stage {
 	if x != nil {
 		return x.Stage
@@ -4888,13 +4146,6 @@ func (x *Goal) GetUpcomingSecrets() *Run {
 func (x *Goal) GetWithdrawn() []string {
 	if x != nil {
 		return x.Withdrawn
-	}
-	return nil
-}
-
-func (x *Goal) GetBlameless() []string {
-	if x != nil {
-		return x.Blameless
 	}
 	return nil
 }
@@ -4950,79 +4201,11 @@ func (x *Goal) GetDismissal() bool {
 	return false
 }
 
-func (x *Goal) GetBundles() []*Bundle {
-	if x != nil {
-		return x.Bundles
-	}
-	return nil
-}
-
 func (x *Goal) GetStopFirstThrough() uint64 {
 	if x != nil {
 		return x.StopFirstThrough
 	}
 	return 0
-}
-
-func (x *Goal) GetDeferral() *Deferral {
-	if x != nil {
-		return x.Deferral
-	}
-	return nil
-}
-
-// The hosts that need a turn before they stop a healthy program, whatever they are assigned. It holds only for a program of a
-// good release: one that the host knows to be so, or one of those whose ids are listed.
-type Deferral struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hosts         []byte                 `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	Releases      []string               `protobuf:"bytes,2,rep,name=releases,proto3" json:"releases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Deferral) Reset() {
-	*x = Deferral{}
-	mi := &file_fleet_proto_msgTypes[40]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Deferral) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Deferral) ProtoMessage() {}
-
-func (x *Deferral) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[40]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Deferral.ProtoReflect.Descriptor instead.
-func (*Deferral) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{40}
-}
-
-func (x *Deferral) GetHosts() []byte {
-	if x != nil {
-		return x.Hosts
-	}
-	return nil
-}
-
-func (x *Deferral) GetReleases() []string {
-	if x != nil {
-		return x.Releases
-	}
-	return nil
 }
 
 // Tells a set of hosts which release to run. Policies such as waves produce assignments; hosts and relays only follow them.
@@ -5050,16 +4233,14 @@ type Assignment struct {
 	// If set, this replaces the goal's stable and fallback for these hosts, because their stage is ahead of the last one.
 	Good *GoodReleases `protobuf:"bytes,170,opt,name=good,proto3" json:"good,omitempty"`
 	// The ids of the good releases before the fallback, for a host that has nothing healthy and cannot fetch a newer one.
-	OlderGood []string `protobuf:"bytes,7,rep,name=older_good,json=olderGood,proto3" json:"older_good,omitempty"`
-	// For the waves of a rollout: the length of its bake. A host saves that it has served one, so that this outlasts a reboot.
-	BakeMs        int64 `protobuf:"varint,820,opt,name=bake_ms,json=bakeMs,proto3" json:"bake_ms,omitempty"`
+	OlderGood     []string `protobuf:"bytes,7,rep,name=older_good,json=olderGood,proto3" json:"older_good,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5071,7 +4252,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5084,7 +4265,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{41}
+	return file_fleet_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Assignment) GetHosts() []byte {
@@ -5164,117 +4345,6 @@ func (x *Assignment) GetOlderGood() []string {
 	return nil
 }
 
-func (x *Assignment) GetBakeMs() int64 {
-	if x != nil {
-		return x.BakeMs
-	}
-	return 0
-}
-
-// The one start that a build of a service with run.once has been permitted.
-type SingleRun struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// These are empty if the controllers have lost the record of any run that there may have been.
-	Rollout    string `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	Build      string `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
-	Host       string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
-	HostNumber uint32 `protobuf:"varint,7,opt,name=host_number,json=hostNumber,proto3" json:"host_number,omitempty"`
-	// The agent that is to start the program has drawn this at random. It keeps it only in memory, and forgets it as it orders the start.
-	Ticket     string           `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Result     SingleRun_Result `protobuf:"varint,5,opt,name=result,proto3,enum=fleetwave.v1.SingleRun_Result" json:"result,omitempty"`
-	ResolvedBy string           `protobuf:"bytes,6,opt,name=resolved_by,json=resolvedBy,proto3" json:"resolved_by,omitempty"`
-	// The newest commit of this run or an earlier one. It is empty if that is not known.
-	NewestCommit  string `protobuf:"bytes,8,opt,name=newest_commit,json=newestCommit,proto3" json:"newest_commit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SingleRun) Reset() {
-	*x = SingleRun{}
-	mi := &file_fleet_proto_msgTypes[42]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SingleRun) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SingleRun) ProtoMessage() {}
-
-func (x *SingleRun) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[42]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SingleRun.ProtoReflect.Descriptor instead.
-func (*SingleRun) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{42}
-}
-
-func (x *SingleRun) GetRollout() string {
-	if x != nil {
-		return x.Rollout
-	}
-	return ""
-}
-
-func (x *SingleRun) GetBuild() string {
-	if x != nil {
-		return x.Build
-	}
-	return ""
-}
-
-func (x *SingleRun) GetHost() string {
-	if x != nil {
-		return x.Host
-	}
-	return ""
-}
-
-func (x *SingleRun) GetHostNumber() uint32 {
-	if x != nil {
-		return x.HostNumber
-	}
-	return 0
-}
-
-func (x *SingleRun) GetTicket() string {
-	if x != nil {
-		return x.Ticket
-	}
-	return ""
-}
-
-func (x *SingleRun) GetResult() SingleRun_Result {
-	if x != nil {
-		return x.Result
-	}
-	return SingleRun_RESULT_UNSPECIFIED
-}
-
-func (x *SingleRun) GetResolvedBy() string {
-	if x != nil {
-		return x.ResolvedBy
-	}
-	return ""
-}
-
-func (x *SingleRun) GetNewestCommit() string {
-	if x != nil {
-		return x.NewestCommit
-	}
-	return ""
-}
-
 // The newest release that has succeeded in one stage and was not withdrawn, and the one before it.
 type GoodReleases struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5286,7 +4356,7 @@ type GoodReleases struct {
 
 func (x *GoodReleases) Reset() {
 	*x = GoodReleases{}
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5298,7 +4368,7 @@ func (x *GoodReleases) String() string {
 func (*GoodReleases) ProtoMessage() {}
 
 func (x *GoodReleases) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5311,7 +4381,7 @@ func (x *GoodReleases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoodReleases.ProtoReflect.Descriptor instead.
 func (*GoodReleases) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{43}
+	return file_fleet_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GoodReleases) GetStable() *Release {
@@ -5339,7 +4409,7 @@ type PermitScope struct {
 
 func (x *PermitScope) Reset() {
 	*x = PermitScope{}
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5351,7 +4421,7 @@ func (x *PermitScope) String() string {
 func (*PermitScope) ProtoMessage() {}
 
 func (x *PermitScope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5364,7 +4434,7 @@ func (x *PermitScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
 func (*PermitScope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{44}
+	return file_fleet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PermitScope) GetGroup() string {
@@ -5416,36 +4486,20 @@ type Rollout struct {
 	CanaryHosts []byte `protobuf:"bytes,100,opt,name=canary_hosts,json=canaryHosts,proto3" json:"canary_hosts,omitempty"`
 	// Until the rollout ends: the hosts that are out of the count by the rule ignore_silent.
 	IgnoredHosts []byte `protobuf:"bytes,160,opt,name=ignored_hosts,json=ignoredHosts,proto3" json:"ignored_hosts,omitempty"`
-	// Until the rollout ends: the hosts that it has stopped counting because they have left the fleet.
-	LeftHosts []byte `protobuf:"bytes,820,opt,name=left_hosts,json=leftHosts,proto3" json:"left_hosts,omitempty"`
-	// Until the rollout ends: the hosts that are out of the count by the rule ignore_slow, and by an order.
-	SlowHosts     []byte `protobuf:"bytes,821,opt,name=slow_hosts,json=slowHosts,proto3" json:"slow_hosts,omitempty"`
-	ExcludedHosts []byte `protobuf:"bytes,822,opt,name=excluded_hosts,json=excludedHosts,proto3" json:"excluded_hosts,omitempty"`
-	// Until the rollout ends: the hosts on which the release has failed after they could have served a bake.
-	FailedLateHosts []byte `protobuf:"bytes,823,opt,name=failed_late_hosts,json=failedLateHosts,proto3" json:"failed_late_hosts,omitempty"`
-	// When those became too many for accidents.
-	FailingLate *Stamp `protobuf:"bytes,1000,opt,name=failing_late,json=failingLate,proto3" json:"failing_late,omitempty"`
-	// Until the rollout ends: the hosts of each wave before the open one, counting those of earlier waves.
-	FinishedWaveHosts [][]byte `protobuf:"bytes,1240,rep,name=finished_wave_hosts,json=finishedWaveHosts,proto3" json:"finished_wave_hosts,omitempty"`
-	// Until the rollout ends, if it has needed one.
-	Retest *Retest `protobuf:"bytes,1241,opt,name=retest,proto3" json:"retest,omitempty"`
 	// For a service with stages: the stage whose hosts the rollout is for, and its position from 0.
 	Stage      string `protobuf:"bytes,170,opt,name=stage,proto3" json:"stage,omitempty"`
 	StageIndex uint32 `protobuf:"varint,171,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
 	// Who let the release through the stage's gate, if that needs an approval.
 	ApprovedBy string `protobuf:"bytes,172,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"`
 	// The reason that an operator gave for shipping it.
-	Reason string `protobuf:"bytes,580,opt,name=reason,proto3" json:"reason,omitempty"`
-	// Until the rollout ends: the hosts that are out of the count because they are pinned, or drained.
-	PinnedHosts   []byte `protobuf:"bytes,1040,opt,name=pinned_hosts,json=pinnedHosts,proto3" json:"pinned_hosts,omitempty"`
-	DrainedHosts  []byte `protobuf:"bytes,1041,opt,name=drained_hosts,json=drainedHosts,proto3" json:"drained_hosts,omitempty"`
+	Reason        string `protobuf:"bytes,580,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5457,7 +4511,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5470,7 +4524,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{45}
+	return file_fleet_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Rollout) GetId() string {
@@ -5627,55 +4681,6 @@ func (x *Rollout) GetIgnoredHosts() []byte {
 	return nil
 }
 
-func (x *Rollout) GetLeftHosts() []byte {
-	if x != nil {
-		return x.LeftHosts
-	}
-	return nil
-}
-
-func (x *Rollout) GetSlowHosts() []byte {
-	if x != nil {
-		return x.SlowHosts
-	}
-	return nil
-}
-
-func (x *Rollout) GetExcludedHosts() []byte {
-	if x != nil {
-		return x.ExcludedHosts
-	}
-	return nil
-}
-
-func (x *Rollout) GetFailedLateHosts() []byte {
-	if x != nil {
-		return x.FailedLateHosts
-	}
-	return nil
-}
-
-func (x *Rollout) GetFailingLate() *Stamp {
-	if x != nil {
-		return x.FailingLate
-	}
-	return nil
-}
-
-func (x *Rollout) GetFinishedWaveHosts() [][]byte {
-	if x != nil {
-		return x.FinishedWaveHosts
-	}
-	return nil
-}
-
-func (x *Rollout) GetRetest() *Retest {
-	if x != nil {
-		return x.Retest
-	}
-	return nil
-}
-
 func (x *Rollout) GetStage() string {
 	if x != nil {
 		return x.Stage
@@ -5704,73 +4709,6 @@ func (x *Rollout) GetReason() string {
 	return ""
 }
 
-func (x *Rollout) GetPinnedHosts() []byte {
-	if x != nil {
-		return x.PinnedHosts
-	}
-	return nil
-}
-
-func (x *Rollout) GetDrainedHosts() []byte {
-	if x != nil {
-		return x.DrainedHosts
-	}
-	return nil
-}
-
-// Hosts that went down after their bake, too many for chance. Their rollout goes no further until they have run its release for as long again.
-type Retest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hosts         []byte                 `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	UntilFleetMs  int64                  `protobuf:"varint,2,opt,name=until_fleet_ms,json=untilFleetMs,proto3" json:"until_fleet_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Retest) Reset() {
-	*x = Retest{}
-	mi := &file_fleet_proto_msgTypes[46]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Retest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Retest) ProtoMessage() {}
-
-func (x *Retest) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[46]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Retest.ProtoReflect.Descriptor instead.
-func (*Retest) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{46}
-}
-
-func (x *Retest) GetHosts() []byte {
-	if x != nil {
-		return x.Hosts
-	}
-	return nil
-}
-
-func (x *Retest) GetUntilFleetMs() int64 {
-	if x != nil {
-		return x.UntilFleetMs
-	}
-	return 0
-}
-
 type Wave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many hosts the wave should have, counting those of earlier waves.
@@ -5793,7 +4731,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[47]
+	mi := &file_fleet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5805,7 +4743,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[47]
+	mi := &file_fleet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5818,7 +4756,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{47}
+	return file_fleet_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -5886,27 +4824,17 @@ type Ending struct {
 	Canaries []string `protobuf:"bytes,100,rep,name=canaries,proto3" json:"canaries,omitempty"`
 	// A success also names the hosts that were out of the count by the rule ignore_silent.
 	Ignored []string `protobuf:"bytes,160,rep,name=ignored,proto3" json:"ignored,omitempty"`
-	// A success also names the hosts that left the fleet, and the count, while it ran.
-	Left []string `protobuf:"bytes,820,rep,name=left,proto3" json:"left,omitempty"`
-	// For a success: how many hosts there were, with all those that were out of the count.
-	AllCount uint32 `protobuf:"varint,821,opt,name=all_count,json=allCount,proto3" json:"all_count,omitempty"`
-	// A success also names the hosts that were out of the count by the rule ignore_slow, and the first 1,000 that were by an order.
-	Slow     []string `protobuf:"bytes,822,rep,name=slow,proto3" json:"slow,omitempty"`
-	Excluded []string `protobuf:"bytes,823,rep,name=excluded,proto3" json:"excluded,omitempty"`
 	// For a stall: on some hosts the release failed while it had the traffic, and then did well without any.
 	FailedOnlyUnderTraffic bool `protobuf:"varint,161,opt,name=failed_only_under_traffic,json=failedOnlyUnderTraffic,proto3" json:"failed_only_under_traffic,omitempty"`
 	// For a stall: the traffic or a comparison went worse, and there was no control to tell the build from an outage.
 	WorseWithoutControl bool `protobuf:"varint,162,opt,name=worse_without_control,json=worseWithoutControl,proto3" json:"worse_without_control,omitempty"`
-	// Every ending names the first 1,000 hosts that were out of the count because they were pinned, and as many that were drained.
-	Pinned        []string `protobuf:"bytes,1040,rep,name=pinned,proto3" json:"pinned,omitempty"`
-	Drained       []string `protobuf:"bytes,1041,rep,name=drained,proto3" json:"drained,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[48]
+	mi := &file_fleet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5918,7 +4846,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[48]
+	mi := &file_fleet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5931,7 +4859,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{48}
+	return file_fleet_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -5997,34 +4925,6 @@ func (x *Ending) GetIgnored() []string {
 	return nil
 }
 
-func (x *Ending) GetLeft() []string {
-	if x != nil {
-		return x.Left
-	}
-	return nil
-}
-
-func (x *Ending) GetAllCount() uint32 {
-	if x != nil {
-		return x.AllCount
-	}
-	return 0
-}
-
-func (x *Ending) GetSlow() []string {
-	if x != nil {
-		return x.Slow
-	}
-	return nil
-}
-
-func (x *Ending) GetExcluded() []string {
-	if x != nil {
-		return x.Excluded
-	}
-	return nil
-}
-
 func (x *Ending) GetFailedOnlyUnderTraffic() bool {
 	if x != nil {
 		return x.FailedOnlyUnderTraffic
@@ -6037,20 +4937,6 @@ func (x *Ending) GetWorseWithoutControl() bool {
 		return x.WorseWithoutControl
 	}
 	return false
-}
-
-func (x *Ending) GetPinned() []string {
-	if x != nil {
-		return x.Pinned
-	}
-	return nil
-}
-
-func (x *Ending) GetDrained() []string {
-	if x != nil {
-		return x.Drained
-	}
-	return nil
 }
 
 // A time in which releases or commits that had passed before fail too, because something that they depend on is down.
@@ -6074,7 +4960,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_fleet_proto_msgTypes[49]
+	mi := &file_fleet_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6086,7 +4972,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[49]
+	mi := &file_fleet_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6099,7 +4985,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{49}
+	return file_fleet_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Incident) GetKind() Incident_Kind {
@@ -6175,7 +5061,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[50]
+	mi := &file_fleet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6187,7 +5073,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[50]
+	mi := &file_fleet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6200,7 +5086,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{50}
+	return file_fleet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Notification) GetType() string {
@@ -6269,7 +5155,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[51]
+	mi := &file_fleet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6281,7 +5167,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[51]
+	mi := &file_fleet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6294,7 +5180,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{51}
+	return file_fleet_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MissingHost) GetName() string {
@@ -6323,7 +5209,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[52]
+	mi := &file_fleet_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6335,7 +5221,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[52]
+	mi := &file_fleet_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6348,7 +5234,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{52}
+	return file_fleet_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -6399,7 +5285,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[53]
+	mi := &file_fleet_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6411,7 +5297,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[53]
+	mi := &file_fleet_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6424,7 +5310,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{53}
+	return file_fleet_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -6494,7 +5380,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_fleet_proto_msgTypes[54]
+	mi := &file_fleet_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6506,7 +5392,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[54]
+	mi := &file_fleet_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6519,7 +5405,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{54}
+	return file_fleet_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Proposal) GetBranch() string {
@@ -6618,18 +5504,13 @@ type BuildResult struct {
 	AfterControl bool `protobuf:"varint,13,opt,name=after_control,json=afterControl,proto3" json:"after_control,omitempty"`
 	// With conflicts: those of the commits that could not be taken out.
 	ConflictsWith []string `protobuf:"bytes,520,rep,name=conflicts_with,json=conflictsWith,proto3" json:"conflicts_with,omitempty"`
-	// The build started in the tree of an earlier one, and no clean build has confirmed it.
-	Incremental bool `protobuf:"varint,950,opt,name=incremental,proto3" json:"incremental,omitempty"`
-	// For a probe: the position of the tree that it was built on, and the earlier commits that git needed to apply it there.
-	Base          string   `protobuf:"bytes,760,opt,name=base,proto3" json:"base,omitempty"`
-	With          []string `protobuf:"bytes,761,rep,name=with,proto3" json:"with,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuildResult) Reset() {
 	*x = BuildResult{}
-	mi := &file_fleet_proto_msgTypes[55]
+	mi := &file_fleet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6641,7 +5522,7 @@ func (x *BuildResult) String() string {
 func (*BuildResult) ProtoMessage() {}
 
 func (x *BuildResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[55]
+	mi := &file_fleet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6654,7 +5535,7 @@ func (x *BuildResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResult.ProtoReflect.Descriptor instead.
 func (*BuildResult) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{55}
+	return file_fleet_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BuildResult) GetWithout() []string {
@@ -6760,27 +5641,6 @@ func (x *BuildResult) GetConflictsWith() []string {
 	return nil
 }
 
-func (x *BuildResult) GetIncremental() bool {
-	if x != nil {
-		return x.Incremental
-	}
-	return false
-}
-
-func (x *BuildResult) GetBase() string {
-	if x != nil {
-		return x.Base
-	}
-	return ""
-}
-
-func (x *BuildResult) GetWith() []string {
-	if x != nil {
-		return x.With
-	}
-	return nil
-}
-
 // One commit on the first-parent line of a service's branch. The fields about its build, its canary run and its blame are
 // derived from the service's results.
 type Commit struct {
@@ -6804,8 +5664,6 @@ type Commit struct {
 	CulpritBecause string `protobuf:"bytes,13,opt,name=culprit_because,json=culpritBecause,proto3" json:"culprit_because,omitempty"`
 	// A force push took it off the branch.
 	Dropped bool `protobuf:"varint,14,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	// The commit that it followed, if it has been dropped.
-	DroppedFrom string `protobuf:"bytes,741,opt,name=dropped_from,json=droppedFrom,proto3" json:"dropped_from,omitempty"`
 	// It changes nothing under source.paths, and so is never built.
 	Ignored bool `protobuf:"varint,60,opt,name=ignored,proto3" json:"ignored,omitempty"`
 	// The commits that its message says it reverts.
@@ -6856,26 +5714,17 @@ type Commit struct {
 	Hold *Hold `protobuf:"bytes,521,opt,name=hold,proto3" json:"hold,omitempty"`
 	// An operator's order to keep it out of every release.
 	HoldOrder *HoldOrder `protobuf:"bytes,522,opt,name=hold_order,json=holdOrder,proto3" json:"hold_order,omitempty"`
-	// Set while it is neither live nor ignored in a service before this one.
-	Awaited *Awaited `protobuf:"bytes,1120,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// When the services before this one last ceased to keep its tree from the hosts.
-	LetThrough *Stamp `protobuf:"bytes,1121,opt,name=let_through,json=letThrough,proto3" json:"let_through,omitempty"`
 	// The ids, or their beginnings, that the Depends-On trailers of its message give.
 	DependsOn []string `protobuf:"bytes,523,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
 	// It changes a file under source.in_order.
-	InOrder bool `protobuf:"varint,524,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
-	// source.in_order has changed since a builder looked at it. No release may lack it until one has looked again.
-	OrderUnknown bool `protobuf:"varint,760,opt,name=order_unknown,json=orderUnknown,proto3" json:"order_unknown,omitempty"`
-	// So many unproven commits were before it that it is tried by itself too, on a tree that has passed. This is the result of that build.
-	NeedsProbe    bool         `protobuf:"varint,761,opt,name=needs_probe,json=needsProbe,proto3" json:"needs_probe,omitempty"`
-	Probe         *BuildResult `protobuf:"bytes,762,opt,name=probe,proto3" json:"probe,omitempty"`
+	InOrder       bool `protobuf:"varint,524,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[56]
+	mi := &file_fleet_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6887,7 +5736,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[56]
+	mi := &file_fleet_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6900,7 +5749,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{56}
+	return file_fleet_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Commit) GetId() string {
@@ -6999,13 +5848,6 @@ func (x *Commit) GetDropped() bool {
 		return x.Dropped
 	}
 	return false
-}
-
-func (x *Commit) GetDroppedFrom() string {
-	if x != nil {
-		return x.DroppedFrom
-	}
-	return ""
 }
 
 func (x *Commit) GetIgnored() bool {
@@ -7185,20 +6027,6 @@ func (x *Commit) GetHoldOrder() *HoldOrder {
 	return nil
 }
 
-func (x *Commit) GetAwaited() *Awaited {
-	if x != nil {
-		return x.Awaited
-	}
-	return nil
-}
-
-func (x *Commit) GetLetThrough() *Stamp {
-	if x != nil {
-		return x.LetThrough
-	}
-	return nil
-}
-
 func (x *Commit) GetDependsOn() []string {
 	if x != nil {
 		return x.DependsOn
@@ -7213,41 +6041,19 @@ func (x *Commit) GetInOrder() bool {
 	return false
 }
 
-func (x *Commit) GetOrderUnknown() bool {
-	if x != nil {
-		return x.OrderUnknown
-	}
-	return false
-}
-
-func (x *Commit) GetNeedsProbe() bool {
-	if x != nil {
-		return x.NeedsProbe
-	}
-	return false
-}
-
-func (x *Commit) GetProbe() *BuildResult {
-	if x != nil {
-		return x.Probe
-	}
-	return nil
-}
-
-// A Tree is a position on a branch, less some commits. Or else it is a ref.
+// A Tree is a position on a branch, less some commits.
 type Tree struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Commit string                 `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
 	// Oldest first.
 	Without       []string `protobuf:"bytes,2,rep,name=without,proto3" json:"without,omitempty"`
-	Ref           string   `protobuf:"bytes,1080,opt,name=ref,proto3" json:"ref,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tree) Reset() {
 	*x = Tree{}
-	mi := &file_fleet_proto_msgTypes[57]
+	mi := &file_fleet_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7259,7 +6065,7 @@ func (x *Tree) String() string {
 func (*Tree) ProtoMessage() {}
 
 func (x *Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[57]
+	mi := &file_fleet_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7272,7 +6078,7 @@ func (x *Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tree.ProtoReflect.Descriptor instead.
 func (*Tree) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{57}
+	return file_fleet_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Tree) GetCommit() string {
@@ -7287,13 +6093,6 @@ func (x *Tree) GetWithout() []string {
 		return x.Without
 	}
 	return nil
-}
-
-func (x *Tree) GetRef() string {
-	if x != nil {
-		return x.Ref
-	}
-	return ""
 }
 
 // A Trial is what rounds have shown about one commit. Its counts are never reset.
@@ -7319,25 +6118,22 @@ type Trial struct {
 	// After it has been freed: the seq of the first commit whose tree has it again. Zero stands for its own.
 	ReturnsAt uint64 `protobuf:"varint,13,opt,name=returns_at,json=returnsAt,proto3" json:"returns_at,omitempty"`
 	// The later held commits that it has been tried with, since each may be its fix.
-	TriedWith  []string `protobuf:"bytes,14,rep,name=tried_with,json=triedWith,proto3" json:"tried_with,omitempty"`
-	TriedWhole string   `protobuf:"bytes,18,opt,name=tried_whole,json=triedWhole,proto3" json:"tried_whole,omitempty"`
-	// The tree of the last whole round that it has lost.
-	LostWhole *Tree `protobuf:"bytes,1000,opt,name=lost_whole,json=lostWhole,proto3" json:"lost_whole,omitempty"`
+	TriedWith []string `protobuf:"bytes,14,rep,name=tried_with,json=triedWith,proto3" json:"tried_with,omitempty"`
+	// A digest of the tree of the last whole round that it has lost.
+	TriedWhole string `protobuf:"bytes,18,opt,name=tried_whole,json=triedWhole,proto3" json:"tried_whole,omitempty"`
 	// The round that has not ended, the last that has, and the last that it has lost.
 	Open     *Round `protobuf:"bytes,15,opt,name=open,proto3" json:"open,omitempty"`
 	Last     *Round `protobuf:"bytes,16,opt,name=last,proto3" json:"last,omitempty"`
 	LastLost *Round `protobuf:"bytes,17,opt,name=last_lost,json=lastLost,proto3" json:"last_lost,omitempty"`
 	// The newest position that both of the last two lost rounds have reached.
 	LostTwiceUpTo uint64 `protobuf:"varint,40,opt,name=lost_twice_up_to,json=lostTwiceUpTo,proto3" json:"lost_twice_up_to,omitempty"`
-	// Set if its rounds must be longer than the service's bake, because its fault outlasts that.
-	LongBakeMs    int64 `protobuf:"varint,760,opt,name=long_bake_ms,json=longBakeMs,proto3" json:"long_bake_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_fleet_proto_msgTypes[58]
+	mi := &file_fleet_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7349,7 +6145,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[58]
+	mi := &file_fleet_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7362,7 +6158,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{58}
+	return file_fleet_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Trial) GetBegan() *Stamp {
@@ -7470,13 +6266,6 @@ func (x *Trial) GetTriedWhole() string {
 	return ""
 }
 
-func (x *Trial) GetLostWhole() *Tree {
-	if x != nil {
-		return x.LostWhole
-	}
-	return nil
-}
-
 func (x *Trial) GetOpen() *Round {
 	if x != nil {
 		return x.Open
@@ -7501,13 +6290,6 @@ func (x *Trial) GetLastLost() *Round {
 func (x *Trial) GetLostTwiceUpTo() uint64 {
 	if x != nil {
 		return x.LostTwiceUpTo
-	}
-	return 0
-}
-
-func (x *Trial) GetLongBakeMs() int64 {
-	if x != nil {
-		return x.LongBakeMs
 	}
 	return 0
 }
@@ -7541,18 +6323,14 @@ type Round struct {
 	// a round counts against nobody.
 	Whole bool `protobuf:"varint,15,opt,name=whole,proto3" json:"whole,omitempty"`
 	// The builds are to be run on canaries. Otherwise it is enough that they can be made.
-	OnHosts bool `protobuf:"varint,16,opt,name=on_hosts,json=onHosts,proto3" json:"on_hosts,omitempty"`
-	// The builds that its builder has begun to upload.
-	Storing []string `protobuf:"bytes,1000,rep,name=storing,proto3" json:"storing,omitempty"`
-	// It was lost on a canary that took both sides in turn.
-	OnLoneCanary  bool `protobuf:"varint,1300,opt,name=on_lone_canary,json=onLoneCanary,proto3" json:"on_lone_canary,omitempty"`
+	OnHosts       bool `protobuf:"varint,16,opt,name=on_hosts,json=onHosts,proto3" json:"on_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_fleet_proto_msgTypes[59]
+	mi := &file_fleet_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7564,7 +6342,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[59]
+	mi := &file_fleet_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7577,7 +6355,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{59}
+	return file_fleet_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -7692,91 +6470,6 @@ func (x *Round) GetOnHosts() bool {
 	return false
 }
 
-func (x *Round) GetStoring() []string {
-	if x != nil {
-		return x.Storing
-	}
-	return nil
-}
-
-func (x *Round) GetOnLoneCanary() bool {
-	if x != nil {
-		return x.OnLoneCanary
-	}
-	return false
-}
-
-// Awaited says which service is keeping a commit from the hosts of those after it.
-type Awaited struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	EarlierService string                 `protobuf:"bytes,1,opt,name=earlier_service,json=earlierService,proto3" json:"earlier_service,omitempty"`
-	// The commit itself, or one from before the later service's first.
-	Commit string         `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	Reason Awaited_Reason `protobuf:"varint,3,opt,name=reason,proto3,enum=fleetwave.v1.Awaited_Reason" json:"reason,omitempty"`
-	// It was live in an earlier service, which has rolled it back.
-	Withdrawn     bool `protobuf:"varint,4,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Awaited) Reset() {
-	*x = Awaited{}
-	mi := &file_fleet_proto_msgTypes[60]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Awaited) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Awaited) ProtoMessage() {}
-
-func (x *Awaited) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[60]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Awaited.ProtoReflect.Descriptor instead.
-func (*Awaited) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{60}
-}
-
-func (x *Awaited) GetEarlierService() string {
-	if x != nil {
-		return x.EarlierService
-	}
-	return ""
-}
-
-func (x *Awaited) GetCommit() string {
-	if x != nil {
-		return x.Commit
-	}
-	return ""
-}
-
-func (x *Awaited) GetReason() Awaited_Reason {
-	if x != nil {
-		return x.Reason
-	}
-	return Awaited_REASON_NOT_LIVE
-}
-
-func (x *Awaited) GetWithdrawn() bool {
-	if x != nil {
-		return x.Withdrawn
-	}
-	return false
-}
-
 // A Hold says why a commit is not shipping.
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -7789,7 +6482,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fleet_proto_msgTypes[61]
+	mi := &file_fleet_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7801,7 +6494,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[61]
+	mi := &file_fleet_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7814,7 +6507,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{61}
+	return file_fleet_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Hold) GetReason() Hold_Reason {
@@ -7839,19 +6532,17 @@ func (x *Hold) GetNeeds() []string {
 }
 
 type HoldOrder struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	By     string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
-	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	At     *Stamp                 `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
-	// No person gave the order: `by` is an earlier service, which holds the commit.
-	Inherited     bool `protobuf:"varint,1120,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	At            *Stamp                 `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HoldOrder) Reset() {
 	*x = HoldOrder{}
-	mi := &file_fleet_proto_msgTypes[62]
+	mi := &file_fleet_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7863,7 +6554,7 @@ func (x *HoldOrder) String() string {
 func (*HoldOrder) ProtoMessage() {}
 
 func (x *HoldOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[62]
+	mi := &file_fleet_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7876,7 +6567,7 @@ func (x *HoldOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOrder.ProtoReflect.Descriptor instead.
 func (*HoldOrder) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{62}
+	return file_fleet_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *HoldOrder) GetBy() string {
@@ -7900,13 +6591,6 @@ func (x *HoldOrder) GetAt() *Stamp {
 	return nil
 }
 
-func (x *HoldOrder) GetInherited() bool {
-	if x != nil {
-		return x.Inherited
-	}
-	return false
-}
-
 type Round_Side struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tree  *Tree                  `protobuf:"bytes,1,opt,name=tree,proto3" json:"tree,omitempty"`
@@ -7927,7 +6611,7 @@ type Round_Side struct {
 
 func (x *Round_Side) Reset() {
 	*x = Round_Side{}
-	mi := &file_fleet_proto_msgTypes[78]
+	mi := &file_fleet_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7939,7 +6623,7 @@ func (x *Round_Side) String() string {
 func (*Round_Side) ProtoMessage() {}
 
 func (x *Round_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[78]
+	mi := &file_fleet_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7952,7 +6636,7 @@ func (x *Round_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round_Side.ProtoReflect.Descriptor instead.
 func (*Round_Side) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{59, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *Round_Side) GetTree() *Tree {
@@ -8024,7 +6708,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfleet_ms\x18\x01 \x01(\x03R\afleetMs\x12 \n" +
 	"\fwall_unix_ms\x18\x02 \x01(\x03R\n" +
 	"wallUnixMs\x12\x1c\n" +
-	"\tclock_run\x18\xa8\x05 \x01(\aR\bclockRun\"\xa0\x06\n" +
+	"\tclock_run\x18\xa8\x05 \x01(\aR\bclockRun\"\x87\x05\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x16\n" +
@@ -8032,34 +6716,26 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04rack\x18\x04 \x01(\tR\x04rack\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x126\n" +
 	"\x06labels\x18\x06 \x03(\v2\x1e.fleetwave.v1.Node.LabelsEntryR\x06labels\x12\x1d\n" +
-	"\tprocessor\x18\x88\t \x01(\tR\tprocessor\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\a \x01(\fR\tpublicKey\x12\x16\n" +
 	"\x06number\x18\b \x01(\rR\x06number\x12\x18\n" +
 	"\aversion\x18\t \x01(\x04R\aversion\x12)\n" +
 	"\x10excluded_because\x18\n" +
-	" \x01(\tR\x0fexcludedBecause\x12/\n" +
-	"\x13excluded_until_back\x18\xb4\x06 \x01(\bR\x11excludedUntilBack\x12\x18\n" +
+	" \x01(\tR\x0fexcludedBecause\x12\x18\n" +
 	"\aretired\x18\v \x01(\bR\aretired\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\rR\n" +
 	"generation\x12\x1c\n" +
 	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\x12\x13\n" +
 	"\x04left\x18\xa1\x01 \x01(\bR\x04left\x12)\n" +
-	"\x05scope\x18\x15 \x01(\v2\x13.fleetwave.v1.ScopeR\x05scope\x12\x1b\n" +
-	"\bunmerged\x18\xb8\b \x03(\tR\bunmerged\x12/\n" +
+	"\x05scope\x18\x15 \x01(\v2\x13.fleetwave.v1.ScopeR\x05scope\x12/\n" +
 	"\asession\x18\x16 \x01(\v2\x15.fleetwave.v1.SessionR\asession\x12\x1d\n" +
 	"\n" +
 	"key_serial\x18\x17 \x01(\x04R\tkeySerial\x12&\n" +
-	"\x0elabels_version\x18\xc4\x04 \x01(\x04R\rlabelsVersion\x12*\n" +
-	"\x05drain\x18\x90\b \x01(\v2\x13.fleetwave.v1.DrainR\x05drain\x1a9\n" +
+	"\x0elabels_version\x18\xc4\x04 \x01(\x04R\rlabelsVersion\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Z\n" +
-	"\x05Drain\x12\x0e\n" +
-	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +
-	"\x05until\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x05until\"\xcb\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x01\n" +
 	"\x05Scope\x122\n" +
 	"\n" +
 	"everywhere\x18\x01 \x01(\x0e2\x12.fleetwave.v1.RoleR\n" +
@@ -8106,15 +6782,14 @@ const file_fleet_proto_rawDesc = "" +
 	"\bWanLimit\x12\x19\n" +
 	"\bregion_a\x18\x01 \x01(\tR\aregionA\x12\x19\n" +
 	"\bregion_b\x18\x02 \x01(\tR\aregionB\x12\x12\n" +
-	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\xdf\x02\n" +
+	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\xc8\x02\n" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06source\x18\x02 \x01(\v2\x14.fleetwave.v1.SourceR\x06source\x12#\n" +
 	"\x03run\x18\x03 \x01(\v2\x11.fleetwave.v1.RunR\x03run\x12,\n" +
 	"\x05hosts\x18\x04 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12,\n" +
 	"\x06policy\x18\x05 \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\x12\x16\n" +
-	"\x06notify\x18\x06 \x03(\tR\x06notify\x12\x15\n" +
-	"\x05after\x18\xe0\b \x03(\tR\x05after\x123\n" +
+	"\x06notify\x18\x06 \x03(\tR\x06notify\x123\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x1a.fleetwave.v1.RolloutStageR\x06stages\x12-\n" +
 	"\x12start_first_stated\x18\xec\x04 \x01(\bR\x10startFirstStated\"\xb3\x01\n" +
 	"\fRolloutStage\x12\x12\n" +
@@ -8128,7 +6803,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\vfrom_minute\x18\x02 \x01(\rR\n" +
 	"fromMinute\x12\x1b\n" +
 	"\tto_minute\x18\x03 \x01(\rR\btoMinute\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xd0\t\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xc7\x05\n" +
 	"\x06Source\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -8144,37 +6819,16 @@ const file_fleet_proto_rawDesc = "" +
 	"\x14max_reverts_per_hour\x18\x15 \x01(\rR\x11maxRevertsPerHour\x12'\n" +
 	"\x0fpush_credential\x18\x16 \x01(\tR\x0epushCredential\x12\x14\n" +
 	"\x05paths\x18\x17 \x03(\tR\x05paths\x12\x1b\n" +
-	"\bplatform\x18\x94\x05 \x01(\tR\bplatform\x12\x1f\n" +
-	"\n" +
-	"processors\x18\x88\t \x03(\tR\n" +
-	"processors\x12$\n" +
-	"\rcross_compile\x18\x89\t \x01(\bR\fcrossCompile\x12\"\n" +
-	"\fwithout_tags\x18\x95\x05 \x01(\bR\vwithoutTags\x12E\n" +
-	"\n" +
-	"submodules\x18\xa2\a \x03(\v2$.fleetwave.v1.Source.SubmodulesEntryR\n" +
-	"submodules\x12\x11\n" +
-	"\x03lfs\x18\xa3\a \x01(\bR\x03lfs\x12&\n" +
-	"\x0eplain_checkout\x18\xa4\a \x01(\bR\rplainCheckout\x12*\n" +
+	"\bplatform\x18\x94\x05 \x01(\tR\bplatform\x12\"\n" +
+	"\fwithout_tags\x18\x95\x05 \x01(\bR\vwithoutTags\x12*\n" +
 	"\x05forge\x18\xfa\x01 \x01(\v2\x13.fleetwave.v1.ForgeR\x05forge\x12\x13\n" +
 	"\x04hold\x18\x88\x04 \x01(\bR\x04hold\x12,\n" +
 	"\x0frevert_after_ms\x18\x89\x04 \x01(\x03H\x00R\rrevertAfterMs\x88\x01\x01\x12\x1a\n" +
-	"\bin_order\x18\x8a\x04 \x03(\tR\ainOrder\x12C\n" +
-	"\vincremental\x18\xb6\a \x01(\x0e2 .fleetwave.v1.Source.IncrementalR\vincremental\x12\x1a\n" +
-	"\bclean_on\x18\xb7\a \x03(\tR\acleanOn\x12%\n" +
-	"\x0eaudit_every_ms\x18\xb8\a \x01(\x03R\fauditEveryMs\x12 \n" +
-	"\vkeep_server\x18\xb9\a \x01(\bR\n" +
-	"keepServer\x1a=\n" +
-	"\x0fSubmodulesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"O\n" +
+	"\bin_order\x18\x8a\x04 \x03(\tR\ainOrder\"O\n" +
 	"\tOnCulprit\x12\x13\n" +
 	"\x0fON_CULPRIT_WAIT\x10\x00\x12\x15\n" +
 	"\x11ON_CULPRIT_REVERT\x10\x01\x12\x16\n" +
-	"\x12ON_CULPRIT_PROPOSE\x10\x02\"U\n" +
-	"\vIncremental\x12\x15\n" +
-	"\x11INCREMENTAL_FALSE\x10\x00\x12\x14\n" +
-	"\x10INCREMENTAL_TRUE\x10\x01\x12\x19\n" +
-	"\x15INCREMENTAL_CONFIRMED\x10\x02B\x12\n" +
+	"\x12ON_CULPRIT_PROPOSE\x10\x02B\x12\n" +
 	"\x10_revert_after_ms\"\xcd\x01\n" +
 	"\x05Forge\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x10\n" +
@@ -8184,12 +6838,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\tdashboard\x18\x05 \x01(\tR\tdashboard\x12\x1d\n" +
 	"\n" +
 	"auto_merge\x18\x06 \x01(\tR\tautoMerge\x12$\n" +
-	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\xbf\n" +
-	"\n" +
+	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\xf2\t\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
-	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x12\x13\n" +
-	"\x04once\x18\xe0\b \x01(\bR\x04once\x128\n" +
+	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x128\n" +
 	"\asecrets\x18Z \x03(\v2\x1e.fleetwave.v1.Run.SecretsEntryR\asecrets\x124\n" +
 	"\toverrides\x18[ \x03(\v2\x16.fleetwave.v1.OverrideR\toverrides\x12-\n" +
 	"\x05front\x18\x03 \x01(\x0e2\x17.fleetwave.v1.Run.FrontR\x05front\x12\x16\n" +
@@ -8210,8 +6862,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05ports\x18\xa2\x01 \x03(\v2\x1c.fleetwave.v1.Run.PortsEntryR\x05ports\x12\"\n" +
 	"\fdrain_stated\x18\xec\x04 \x01(\bR\vdrainStated\x12\"\n" +
 	"\fmax_draining\x18\xed\x04 \x01(\rR\vmaxDraining\x12+\n" +
-	"\x11signal_main_first\x18\xee\x04 \x01(\bR\x0fsignalMainFirst\x126\n" +
-	"\tadvertise\x18\x90\b \x01(\v2\x17.fleetwave.v1.AdvertiseR\tadvertise\x1a6\n" +
+	"\x11signal_main_first\x18\xee\x04 \x01(\bR\x0fsignalMainFirst\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aS\n" +
@@ -8236,10 +6887,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x12REPLACE_STOP_FIRST\x10\x01\"5\n" +
 	"\aRuntime\x12\x13\n" +
 	"\x0fRUNTIME_PROCESS\x10\x00\x12\x15\n" +
-	"\x11RUNTIME_CONTAINER\x10\x01\"8\n" +
-	"\tAdvertise\x12\x12\n" +
-	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
-	"\alead_ms\x18\x02 \x01(\x03R\x06leadMs\"F\n" +
+	"\x11RUNTIME_CONTAINER\x10\x01\"F\n" +
 	"\x04Port\x12\x16\n" +
 	"\x06listen\x18\x01 \x01(\tR\x06listen\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
@@ -8263,7 +6911,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aas_file\x18\x02 \x01(\bR\x06asFile\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\tR\x02id\"\xdd\x02\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\"\xbf\x02\n" +
 	"\x06Health\x12\x1b\n" +
 	"\thttp_path\x18\x01 \x01(\tR\bhttpPath\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x1f\n" +
@@ -8273,8 +6921,7 @@ const file_fleet_proto_rawDesc = "" +
 	"timeout_ms\x18\x04 \x01(\x03R\ttimeoutMs\x12\x1a\n" +
 	"\bfailures\x18\x05 \x01(\rR\bfailures\x12(\n" +
 	"\x10start_timeout_ms\x18\x06 \x01(\x03R\x0estartTimeoutMs\x12<\n" +
-	"\aheaders\x18\x80\x05 \x03(\v2!.fleetwave.v1.Health.HeadersEntryR\aheaders\x12\x1c\n" +
-	"\tfail_fast\x18\xe4\x05 \x01(\bR\bfailFast\x1a:\n" +
+	"\aheaders\x18\x80\x05 \x03(\v2!.fleetwave.v1.Health.HeadersEntryR\aheaders\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x01\n" +
@@ -8282,10 +6929,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06labels\x18\x01 \x03(\v2\".fleetwave.v1.Selector.LabelsEntryR\x06labels\x1aO\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.fleetwave.v1.ValuesR\x05value:\x028\x01\"9\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.fleetwave.v1.ValuesR\x05value:\x028\x01\"\x1f\n" +
 	"\x06Values\x12\x15\n" +
-	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\x12\x18\n" +
-	"\anone_of\x18\xb4\x06 \x03(\tR\x06noneOf\"\xa0\a\n" +
+	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\xa9\x04\n" +
 	"\x06Policy\x12#\n" +
 	"\rwaves_percent\x18\x01 \x03(\x01R\fwavesPercent\x12\x17\n" +
 	"\abake_ms\x18\x02 \x01(\x03R\x06bakeMs\x12\x1f\n" +
@@ -8298,29 +6944,17 @@ const file_fleet_proto_rawDesc = "" +
 	"\bevery_ms\x18e \x01(\x03R\aeveryMs\x12>\n" +
 	"\x0fmax_unavailable\x18\xa0\x01 \x01(\v2\x14.fleetwave.v1.AmountR\x0emaxUnavailable\x12N\n" +
 	"\x18max_unavailable_per_rack\x18\xa1\x01 \x01(\v2\x14.fleetwave.v1.AmountR\x15maxUnavailablePerRack\x12@\n" +
-	"\rignore_silent\x18\xa2\x01 \x01(\v2\x1a.fleetwave.v1.IgnoreSilentR\fignoreSilent\x120\n" +
-	"\x14ignore_slow_after_ms\x18\xb4\x06 \x01(\x03R\x11ignoreSlowAfterMs\x12\\\n" +
-	"\x13max_unavailable_per\x18\x90\b \x03(\v2+.fleetwave.v1.Policy.MaxUnavailablePerEntryR\x11maxUnavailablePer\x12I\n" +
-	"\fkeep_healthy\x18\x91\b \x03(\v2%.fleetwave.v1.Policy.KeepHealthyEntryR\vkeepHealthy\x1aZ\n" +
-	"\x16MaxUnavailablePerEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.fleetwave.v1.AmountR\x05value:\x028\x01\x1a>\n" +
-	"\x10KeepHealthyEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"8\n" +
+	"\rignore_silent\x18\xa2\x01 \x01(\v2\x1a.fleetwave.v1.IgnoreSilentR\fignoreSilent\"8\n" +
 	"\x06Amount\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\x01R\apercent\"Q\n" +
 	"\fIgnoreSilent\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12&\n" +
-	"\x03max\x18\x02 \x01(\v2\x14.fleetwave.v1.AmountR\x03max\"\x91\x01\n" +
+	"\x03max\x18\x02 \x01(\v2\x14.fleetwave.v1.AmountR\x03max\"W\n" +
 	"\bCanaries\x12,\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"group_size\x18\x02 \x01(\rR\tgroupSize\x12\x18\n" +
-	"\akeep_ms\x18\xb8\b \x03(\x03R\x06keepMs\x12\x1e\n" +
-	"\n" +
-	"keep_hosts\x18\xb9\b \x01(\rR\tkeepHosts\"\xf8\x06\n" +
+	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xd5\x06\n" +
 	"\tCanaryRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -8350,9 +6984,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05trial\x18\x88\x04 \x01(\tR\x05trial\x12\x1f\n" +
 	"\n" +
 	"superseded\x18\x89\x04 \x01(\bR\n" +
-	"superseded\x12!\n" +
-	"\flong_bake_ms\x18\xf8\x05 \x01(\x03R\n" +
-	"longBakeMs\"\\\n" +
+	"superseded\"\\\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRESULT_PASSED\x10\x01\x12\x11\n" +
@@ -8393,7 +7025,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04_maxB\f\n" +
 	"\n" +
 	"_max_ratioB\x10\n" +
-	"\x0e_looks_back_ms\"\xe6\x04\n" +
+	"\x0e_looks_back_ms\"\xf3\x03\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -8414,19 +7046,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bdisputed\x18\x14 \x01(\bB\x02\x18\x01R\bdisputed\x12\"\n" +
 	"\n" +
 	"questioned\x18\x15 \x01(\bB\x02\x18\x01R\n" +
-	"questioned\x122\n" +
-	"\bvariants\x18\x88\t \x03(\v2\x15.fleetwave.v1.VariantR\bvariants\x12\x1d\n" +
-	"\tprocessor\x18\x89\t \x01(\tR\tprocessor\x12\x1e\n" +
-	"\n" +
-	"is_variant\x18\x8a\t \x01(\bR\tisVariant\"K\n" +
-	"\x06Bundle\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
-	"\bvariants\x18\x02 \x03(\v2\x15.fleetwave.v1.VariantR\bvariants\"\\\n" +
-	"\aVariant\x12\x1c\n" +
-	"\tprocessor\x18\x01 \x01(\tR\tprocessor\x12\x14\n" +
-	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
-	"\n" +
-	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\"\xd4\x02\n" +
+	"questioned\"\xa8\x02\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +
@@ -8436,26 +7056,18 @@ const file_fleet_proto_rawDesc = "" +
 	"\arollout\x18\x05 \x01(\tR\arollout\x12\x16\n" +
 	"\x06commit\x18\x06 \x01(\tR\x06commit\x12+\n" +
 	"\x11settings_revision\x18Z \x01(\rR\x10settingsRevision\x12\x1b\n" +
-	"\bsequence\x18\xaa\x01 \x01(\x04R\bsequence\x12\x11\n" +
-	"\x03ref\x18\xb8\b \x01(\tR\x03ref\x12\x18\n" +
+	"\bsequence\x18\xaa\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\awithout\x18\x14 \x03(\tR\awithout\x12\x1d\n" +
 	"\n" +
-	"built_from\x18\x15 \x01(\tR\tbuiltFrom\x12\x17\n" +
-	"\x06bundle\x18\x88\t \x01(\tR\x06bundle\"\xc0\x02\n" +
+	"built_from\x18\x15 \x01(\tR\tbuiltFrom\"\x9d\x01\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x12\n" +
-	"\x04base\x18\x03 \x01(\tR\x04base\x12\x1a\n" +
-	"\x06urgent\x18\x04 \x01(\bB\x02\x18\x01R\x06urgent\x12\x1b\n" +
+	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
+	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
 	"\tfor_group\x18d \x01(\bR\bforGroup\x12\x16\n" +
-	"\x06stored\x18e \x01(\bR\x06stored\x129\n" +
-	"\bpriority\x18\xdc\x06 \x01(\x0e2\x1c.fleetwave.v1.Stage.PriorityR\bpriority\"b\n" +
-	"\bPriority\x12\x18\n" +
-	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\x15\n" +
-	"\x11PRIORITY_ROLLBACK\x10\x01\x12\x11\n" +
-	"\rPRIORITY_NEXT\x10\x02\x12\x12\n" +
-	"\x0ePRIORITY_SPARE\x10\x03\"\x8b\b\n" +
+	"\x06stored\x18e \x01(\bR\x06stored\"\xcd\x06\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -8463,15 +7075,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\vassignments\x18\x06 \x03(\v2\x18.fleetwave.v1.AssignmentR\vassignments\x12-\n" +
 	"\x06stable\x18\x04 \x01(\v2\x15.fleetwave.v1.ReleaseR\x06stable\x121\n" +
 	"\bfallback\x18\x05 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\x12O\n" +
-	"\x0funchanged_since\x18\a \x03(\v2&.fleetwave.v1.Goal.UnchangedSinceEntryR\x0eunchangedSince\x127\n" +
-	"\n" +
-	"single_run\x18\xe0\b \x01(\v2\x17.fleetwave.v1.SingleRunR\tsingleRun\x12)\n" +
+	"\x0funchanged_since\x18\a \x03(\v2&.fleetwave.v1.Goal.UnchangedSinceEntryR\x0eunchangedSince\x12)\n" +
 	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12<\n" +
 	"\x10upcoming_secrets\x18Z \x01(\v2\x11.fleetwave.v1.RunR\x0fupcomingSecrets\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
-	" \x03(\tR\twithdrawn\x12\x1d\n" +
-	"\tblameless\x18\xbc\n" +
-	" \x03(\tR\tblameless\x12\x18\n" +
+	" \x03(\tR\twithdrawn\x12\x18\n" +
 	"\adeleted\x18\v \x01(\bR\adeleted\x125\n" +
 	"\atraffic\x18F \x01(\v2\x1b.fleetwave.v1.TrafficPolicyR\atraffic\x12\x1a\n" +
 	"\breissued\x18d \x01(\x04R\breissued\x124\n" +
@@ -8479,16 +7087,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\bincident\x18\r \x01(\bB\x02\x18\x01R\bincident\x12\x1d\n" +
 	"\n" +
 	"older_good\x18\x0e \x03(\tR\tolderGood\x12\x1d\n" +
-	"\tdismissal\x18\xd8\x04 \x01(\bR\tdismissal\x12/\n" +
-	"\abundles\x18\x88\t \x03(\v2\x14.fleetwave.v1.BundleR\abundles\x12-\n" +
-	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x123\n" +
-	"\bdeferral\x18\x90\b \x01(\v2\x16.fleetwave.v1.DeferralR\bdeferral\x1aA\n" +
+	"\tdismissal\x18\xd8\x04 \x01(\bR\tdismissal\x12-\n" +
+	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"<\n" +
-	"\bDeferral\x12\x14\n" +
-	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12\x1a\n" +
-	"\breleases\x18\x02 \x03(\tR\breleases\"\xac\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x92\x03\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12\x1b\n" +
@@ -8502,32 +7105,13 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0fleave_within_ms\x18\xa1\x01 \x01(\x03R\rleaveWithinMs\x12/\n" +
 	"\x04good\x18\xaa\x01 \x01(\v2\x1a.fleetwave.v1.GoodReleasesR\x04good\x12\x1d\n" +
 	"\n" +
-	"older_good\x18\a \x03(\tR\tolderGood\x12\x18\n" +
-	"\abake_ms\x18\xb4\x06 \x01(\x03R\x06bakeMs\"\xf5\x02\n" +
-	"\tSingleRun\x12\x18\n" +
-	"\arollout\x18\x01 \x01(\tR\arollout\x12\x14\n" +
-	"\x05build\x18\x02 \x01(\tR\x05build\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\x12\x1f\n" +
-	"\vhost_number\x18\a \x01(\rR\n" +
-	"hostNumber\x12\x16\n" +
-	"\x06ticket\x18\x04 \x01(\tR\x06ticket\x126\n" +
-	"\x06result\x18\x05 \x01(\x0e2\x1e.fleetwave.v1.SingleRun.ResultR\x06result\x12\x1f\n" +
-	"\vresolved_by\x18\x06 \x01(\tR\n" +
-	"resolvedBy\x12#\n" +
-	"\rnewest_commit\x18\b \x01(\tR\fnewestCommit\"m\n" +
-	"\x06Result\x12\x16\n" +
-	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x0f\n" +
-	"\vRESULT_DONE\x10\x01\x12\x11\n" +
-	"\rRESULT_FAILED\x10\x02\x12\x12\n" +
-	"\x0eRESULT_UNKNOWN\x10\x03\x12\x13\n" +
-	"\x0fRESULT_TO_RETRY\x10\x04\"p\n" +
+	"older_good\x18\a \x03(\tR\tolderGood\"p\n" +
 	"\fGoodReleases\x12-\n" +
 	"\x06stable\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\x06stable\x121\n" +
 	"\bfallback\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\"=\n" +
 	"\vPermitScope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\xae\n" +
-	"\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\xb6\a\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -8555,27 +7139,13 @@ const file_fleet_proto_rawDesc = "" +
 	"\x11settings_withheld\x183 \x01(\bR\x10settingsWithheld\x12#\n" +
 	"\rsettings_only\x18Z \x01(\bR\fsettingsOnly\x12!\n" +
 	"\fcanary_hosts\x18d \x01(\fR\vcanaryHosts\x12$\n" +
-	"\rignored_hosts\x18\xa0\x01 \x01(\fR\fignoredHosts\x12\x1e\n" +
-	"\n" +
-	"left_hosts\x18\xb4\x06 \x01(\fR\tleftHosts\x12\x1e\n" +
-	"\n" +
-	"slow_hosts\x18\xb5\x06 \x01(\fR\tslowHosts\x12&\n" +
-	"\x0eexcluded_hosts\x18\xb6\x06 \x01(\fR\rexcludedHosts\x12+\n" +
-	"\x11failed_late_hosts\x18\xb7\x06 \x01(\fR\x0ffailedLateHosts\x127\n" +
-	"\ffailing_late\x18\xe8\a \x01(\v2\x13.fleetwave.v1.StampR\vfailingLate\x12/\n" +
-	"\x13finished_wave_hosts\x18\xd8\t \x03(\fR\x11finishedWaveHosts\x12-\n" +
-	"\x06retest\x18\xd9\t \x01(\v2\x14.fleetwave.v1.RetestR\x06retest\x12\x15\n" +
+	"\rignored_hosts\x18\xa0\x01 \x01(\fR\fignoredHosts\x12\x15\n" +
 	"\x05stage\x18\xaa\x01 \x01(\tR\x05stage\x12 \n" +
 	"\vstage_index\x18\xab\x01 \x01(\rR\n" +
 	"stageIndex\x12 \n" +
 	"\vapproved_by\x18\xac\x01 \x01(\tR\n" +
 	"approvedBy\x12\x17\n" +
-	"\x06reason\x18\xc4\x04 \x01(\tR\x06reason\x12\"\n" +
-	"\fpinned_hosts\x18\x90\b \x01(\fR\vpinnedHosts\x12$\n" +
-	"\rdrained_hosts\x18\x91\b \x01(\fR\fdrainedHosts\"D\n" +
-	"\x06Retest\x12\x14\n" +
-	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12$\n" +
-	"\x0euntil_fleet_ms\x18\x02 \x01(\x03R\funtilFleetMs\"\xfd\x01\n" +
+	"\x06reason\x18\xc4\x04 \x01(\tR\x06reason\"\xfd\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
 	"\x06opened\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12-\n" +
@@ -8585,7 +7155,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfindings\x18\x05 \x03(\tR\bfindings\x12'\n" +
 	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\x12\x1f\n" +
 	"\vextra_hosts\x18\a \x01(\rR\n" +
-	"extraHosts\"\xf1\x04\n" +
+	"extraHosts\"\xd8\x03\n" +
 	"\x06Ending\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.fleetwave.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -8595,15 +7165,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\rhealthy_count\x18\x06 \x01(\rR\fhealthyCount\x123\n" +
 	"\amissing\x18\a \x03(\v2\x19.fleetwave.v1.MissingHostR\amissing\x12\x1a\n" +
 	"\bcanaries\x18d \x03(\tR\bcanaries\x12\x19\n" +
-	"\aignored\x18\xa0\x01 \x03(\tR\aignored\x12\x13\n" +
-	"\x04left\x18\xb4\x06 \x03(\tR\x04left\x12\x1c\n" +
-	"\tall_count\x18\xb5\x06 \x01(\rR\ballCount\x12\x13\n" +
-	"\x04slow\x18\xb6\x06 \x03(\tR\x04slow\x12\x1b\n" +
-	"\bexcluded\x18\xb7\x06 \x03(\tR\bexcluded\x12:\n" +
+	"\aignored\x18\xa0\x01 \x03(\tR\aignored\x12:\n" +
 	"\x19failed_only_under_traffic\x18\xa1\x01 \x01(\bR\x16failedOnlyUnderTraffic\x123\n" +
-	"\x15worse_without_control\x18\xa2\x01 \x01(\bR\x13worseWithoutControl\x12\x17\n" +
-	"\x06pinned\x18\x90\b \x03(\tR\x06pinned\x12\x19\n" +
-	"\adrained\x18\x91\b \x03(\tR\adrained\"\xc7\x02\n" +
+	"\x15worse_without_control\x18\xa2\x01 \x01(\bR\x13worseWithoutControl\"\xc7\x02\n" +
 	"\bIncident\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fleetwave.v1.Incident.KindR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +
@@ -8663,7 +7227,7 @@ const file_fleet_proto_rawDesc = "" +
 	"STATE_OPEN\x10\x01\x12\x10\n" +
 	"\fSTATE_MERGED\x10\x02\x12\x12\n" +
 	"\x0eSTATE_DECLINED\x10\x03\x12\x13\n" +
-	"\x0fSTATE_WITHDRAWN\x10\x04\"\x9a\x04\n" +
+	"\x0fSTATE_WITHDRAWN\x10\x04\"\xcd\x03\n" +
 	"\vBuildResult\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12\x18\n" +
 	"\abuilder\x18\x02 \x01(\tR\abuilder\x12)\n" +
@@ -8680,10 +7244,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04pair\x18\v \x01(\bB\x02\x18\x01R\x04pair\x12'\n" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
-	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\x12!\n" +
-	"\vincremental\x18\xb6\a \x01(\bR\vincremental\x12\x13\n" +
-	"\x04base\x18\xf8\x05 \x01(\tR\x04base\x12\x13\n" +
-	"\x04with\x18\xf9\x05 \x03(\tR\x04with\"\xd2\r\n" +
+	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xcb\v\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -8700,8 +7261,7 @@ const file_fleet_proto_rawDesc = "" +
 	"shipped_in\x18\v \x01(\tR\tshippedIn\x12-\n" +
 	"\ashipped\x18\f \x01(\v2\x13.fleetwave.v1.StampR\ashipped\x12'\n" +
 	"\x0fculprit_because\x18\r \x01(\tR\x0eculpritBecause\x12\x18\n" +
-	"\adropped\x18\x0e \x01(\bR\adropped\x12\"\n" +
-	"\fdropped_from\x18\xe5\x05 \x01(\tR\vdroppedFrom\x12\x18\n" +
+	"\adropped\x18\x0e \x01(\bR\adropped\x12\x18\n" +
 	"\aignored\x18< \x01(\bR\aignored\x12\x18\n" +
 	"\areverts\x18= \x03(\tR\areverts\x12\x1f\n" +
 	"\vreverted_by\x18> \x01(\tR\n" +
@@ -8729,21 +7289,13 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05trial\x18\x88\x04 \x01(\v2\x13.fleetwave.v1.TrialR\x05trial\x12'\n" +
 	"\x04hold\x18\x89\x04 \x01(\v2\x12.fleetwave.v1.HoldR\x04hold\x127\n" +
 	"\n" +
-	"hold_order\x18\x8a\x04 \x01(\v2\x17.fleetwave.v1.HoldOrderR\tholdOrder\x120\n" +
-	"\aawaited\x18\xe0\b \x01(\v2\x15.fleetwave.v1.AwaitedR\aawaited\x125\n" +
-	"\vlet_through\x18\xe1\b \x01(\v2\x13.fleetwave.v1.StampR\n" +
-	"letThrough\x12\x1e\n" +
+	"hold_order\x18\x8a\x04 \x01(\v2\x17.fleetwave.v1.HoldOrderR\tholdOrder\x12\x1e\n" +
 	"\n" +
 	"depends_on\x18\x8b\x04 \x03(\tR\tdependsOn\x12\x1a\n" +
-	"\bin_order\x18\x8c\x04 \x01(\bR\ainOrder\x12$\n" +
-	"\rorder_unknown\x18\xf8\x05 \x01(\bR\forderUnknown\x12 \n" +
-	"\vneeds_probe\x18\xf9\x05 \x01(\bR\n" +
-	"needsProbe\x120\n" +
-	"\x05probe\x18\xfa\x05 \x01(\v2\x19.fleetwave.v1.BuildResultR\x05probe\"K\n" +
+	"\bin_order\x18\x8c\x04 \x01(\bR\ainOrder\"8\n" +
 	"\x04Tree\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x18\n" +
-	"\awithout\x18\x02 \x03(\tR\awithout\x12\x11\n" +
-	"\x03ref\x18\xb8\b \x01(\tR\x03ref\"\xf2\x05\n" +
+	"\awithout\x18\x02 \x03(\tR\awithout\"\x9b\x05\n" +
 	"\x05Trial\x12)\n" +
 	"\x05began\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x05began\x12\x19\n" +
 	"\bon_hosts\x18\x02 \x01(\bR\aonHosts\x12\x18\n" +
@@ -8764,15 +7316,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"tried_with\x18\x0e \x03(\tR\ttriedWith\x12\x1f\n" +
 	"\vtried_whole\x18\x12 \x01(\tR\n" +
-	"triedWhole\x122\n" +
-	"\n" +
-	"lost_whole\x18\xe8\a \x01(\v2\x12.fleetwave.v1.TreeR\tlostWhole\x12'\n" +
+	"triedWhole\x12'\n" +
 	"\x04open\x18\x0f \x01(\v2\x13.fleetwave.v1.RoundR\x04open\x12'\n" +
 	"\x04last\x18\x10 \x01(\v2\x13.fleetwave.v1.RoundR\x04last\x120\n" +
 	"\tlast_lost\x18\x11 \x01(\v2\x13.fleetwave.v1.RoundR\blastLost\x12'\n" +
-	"\x10lost_twice_up_to\x18( \x01(\x04R\rlostTwiceUpTo\x12!\n" +
-	"\flong_bake_ms\x18\xf8\x05 \x01(\x03R\n" +
-	"longBakeMs\"\xe7\a\n" +
+	"\x10lost_twice_up_to\x18( \x01(\x04R\rlostTwiceUpTo\"\xa5\a\n" +
 	"\x05Round\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x122\n" +
 	"\asuspect\x18\x02 \x01(\v2\x18.fleetwave.v1.Round.SideR\asuspect\x122\n" +
@@ -8793,10 +7341,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\aoutcome\x18\r \x01(\x0e2\x1b.fleetwave.v1.Round.OutcomeR\aoutcome\x12\x14\n" +
 	"\x05reach\x18\x0e \x01(\x04R\x05reach\x12\x14\n" +
 	"\x05whole\x18\x0f \x01(\bR\x05whole\x12\x19\n" +
-	"\bon_hosts\x18\x10 \x01(\bR\aonHosts\x12\x19\n" +
-	"\astoring\x18\xe8\a \x03(\tR\astoring\x12%\n" +
-	"\x0eon_lone_canary\x18\x94\n" +
-	" \x01(\bR\fonLoneCanary\x1a\x96\x02\n" +
+	"\bon_hosts\x18\x10 \x01(\bR\aonHosts\x1a\x96\x02\n" +
 	"\x04Side\x12&\n" +
 	"\x04tree\x18\x01 \x01(\v2\x12.fleetwave.v1.TreeR\x04tree\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
@@ -8812,16 +7357,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fOUTCOME_LOST\x10\x01\x12\x12\n" +
 	"\x0eOUTCOME_PASSED\x10\x02\x12\x10\n" +
-	"\fOUTCOME_VOID\x10\x03\"\xe3\x01\n" +
-	"\aAwaited\x12'\n" +
-	"\x0fearlier_service\x18\x01 \x01(\tR\x0eearlierService\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\x124\n" +
-	"\x06reason\x18\x03 \x01(\x0e2\x1c.fleetwave.v1.Awaited.ReasonR\x06reason\x12\x1c\n" +
-	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\"C\n" +
-	"\x06Reason\x12\x13\n" +
-	"\x0fREASON_NOT_LIVE\x10\x00\x12\x0f\n" +
-	"\vREASON_HELD\x10\x01\x12\x13\n" +
-	"\x0fREASON_LEFT_OUT\x10\x02\"\xa0\x03\n" +
+	"\fOUTCOME_VOID\x10\x03\"\xa0\x03\n" +
 	"\x04Hold\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.fleetwave.v1.Hold.ReasonR\x06reason\x12.\n" +
 	"\x05guard\x18\x02 \x01(\x0e2\x18.fleetwave.v1.Hold.GuardR\x05guard\x12\x14\n" +
@@ -8841,12 +7377,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\x15GUARD_REVERTS_SHIPPED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"GUARD_LIVE\x10\x05\x12\x10\n" +
-	"\fGUARD_NEEDED\x10\x06\"w\n" +
+	"\fGUARD_NEEDED\x10\x06\"X\n" +
 	"\tHoldOrder\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
-	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x1d\n" +
-	"\tinherited\x18\xe0\b \x01(\bR\tinherited*\xa2\x01\n" +
+	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at*\xa2\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fROLE_CONTROLLER\x10\x01\x12\x0e\n" +
@@ -8863,7 +7398,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_SUCCEEDED\x10\x01\x12\x17\n" +
-	"\x13OUTCOME_ROLLED_BACK\x10\x02*\x8b\x02\n" +
+	"\x13OUTCOME_ROLLED_BACK\x10\x02*\xc0\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_VERDICT\x10\x01\x12\x12\n" +
@@ -8872,10 +7407,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0fCAUSE_OVERTAKEN\x10\x04\x12\x11\n" +
 	"\rCAUSE_ABORTED\x10\x05\x12\x11\n" +
 	"\rCAUSE_STALLED\x10\x06\x12\x12\n" +
-	"\x0eCAUSE_INCIDENT\x10\a\x12\x15\n" +
-	"\x10CAUSE_RUN_FAILED\x10\xe0\b\x12\x16\n" +
-	"\x11CAUSE_RUN_UNKNOWN\x10\xe1\b\x12\x1a\n" +
-	"\x15CAUSE_EARLIER_SERVICE\x10\xe2\b\x12\x16\n" +
+	"\x0eCAUSE_INCIDENT\x10\a\x12\x16\n" +
 	"\x11CAUSE_UNCONFIRMED\x10\xd8\x04B$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
@@ -8890,265 +7422,228 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 17)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
+var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_fleet_proto_goTypes = []any{
-	(Role)(0),               // 0: fleetwave.v1.Role
-	(Outcome)(0),            // 1: fleetwave.v1.Outcome
-	(Cause)(0),              // 2: fleetwave.v1.Cause
-	(Source_OnCulprit)(0),   // 3: fleetwave.v1.Source.OnCulprit
-	(Source_Incremental)(0), // 4: fleetwave.v1.Source.Incremental
-	(Run_Front)(0),          // 5: fleetwave.v1.Run.Front
-	(Run_Replace)(0),        // 6: fleetwave.v1.Run.Replace
-	(Run_Runtime)(0),        // 7: fleetwave.v1.Run.Runtime
-	(CanaryRun_Result)(0),   // 8: fleetwave.v1.CanaryRun.Result
-	(Stage_Priority)(0),     // 9: fleetwave.v1.Stage.Priority
-	(SingleRun_Result)(0),   // 10: fleetwave.v1.SingleRun.Result
-	(Incident_Kind)(0),      // 11: fleetwave.v1.Incident.Kind
-	(Proposal_State)(0),     // 12: fleetwave.v1.Proposal.State
-	(Round_Outcome)(0),      // 13: fleetwave.v1.Round.Outcome
-	(Awaited_Reason)(0),     // 14: fleetwave.v1.Awaited.Reason
-	(Hold_Reason)(0),        // 15: fleetwave.v1.Hold.Reason
-	(Hold_Guard)(0),         // 16: fleetwave.v1.Hold.Guard
-	(*Signed)(nil),          // 17: fleetwave.v1.Signed
-	(*Stamp)(nil),           // 18: fleetwave.v1.Stamp
-	(*Node)(nil),            // 19: fleetwave.v1.Node
-	(*Drain)(nil),           // 20: fleetwave.v1.Drain
-	(*Scope)(nil),           // 21: fleetwave.v1.Scope
-	(*Session)(nil),         // 22: fleetwave.v1.Session
-	(*MemberList)(nil),      // 23: fleetwave.v1.MemberList
-	(*SerialRange)(nil),     // 24: fleetwave.v1.SerialRange
-	(*Keys)(nil),            // 25: fleetwave.v1.Keys
-	(*Envelope)(nil),        // 26: fleetwave.v1.Envelope
-	(*Limits)(nil),          // 27: fleetwave.v1.Limits
-	(*WanLimit)(nil),        // 28: fleetwave.v1.WanLimit
-	(*Service)(nil),         // 29: fleetwave.v1.Service
-	(*RolloutStage)(nil),    // 30: fleetwave.v1.RolloutStage
-	(*Window)(nil),          // 31: fleetwave.v1.Window
-	(*Source)(nil),          // 32: fleetwave.v1.Source
-	(*Forge)(nil),           // 33: fleetwave.v1.Forge
-	(*Run)(nil),             // 34: fleetwave.v1.Run
-	(*Advertise)(nil),       // 35: fleetwave.v1.Advertise
-	(*Port)(nil),            // 36: fleetwave.v1.Port
-	(*Resources)(nil),       // 37: fleetwave.v1.Resources
-	(*Override)(nil),        // 38: fleetwave.v1.Override
-	(*SecretRef)(nil),       // 39: fleetwave.v1.SecretRef
-	(*Health)(nil),          // 40: fleetwave.v1.Health
-	(*Selector)(nil),        // 41: fleetwave.v1.Selector
-	(*Values)(nil),          // 42: fleetwave.v1.Values
-	(*Policy)(nil),          // 43: fleetwave.v1.Policy
-	(*Amount)(nil),          // 44: fleetwave.v1.Amount
-	(*IgnoreSilent)(nil),    // 45: fleetwave.v1.IgnoreSilent
-	(*Canaries)(nil),        // 46: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),       // 47: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil),   // 48: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil),   // 49: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),      // 50: fleetwave.v1.Comparison
-	(*Build)(nil),           // 51: fleetwave.v1.Build
-	(*Bundle)(nil),          // 52: fleetwave.v1.Bundle
-	(*Variant)(nil),         // 53: fleetwave.v1.Variant
-	(*Release)(nil),         // 54: fleetwave.v1.Release
-	(*Stage)(nil),           // 55: fleetwave.v1.Stage
-	(*Goal)(nil),            // 56: fleetwave.v1.Goal
-	(*Deferral)(nil),        // 57: fleetwave.v1.Deferral
-	(*Assignment)(nil),      // 58: fleetwave.v1.Assignment
-	(*SingleRun)(nil),       // 59: fleetwave.v1.SingleRun
-	(*GoodReleases)(nil),    // 60: fleetwave.v1.GoodReleases
-	(*PermitScope)(nil),     // 61: fleetwave.v1.PermitScope
-	(*Rollout)(nil),         // 62: fleetwave.v1.Rollout
-	(*Retest)(nil),          // 63: fleetwave.v1.Retest
-	(*Wave)(nil),            // 64: fleetwave.v1.Wave
-	(*Ending)(nil),          // 65: fleetwave.v1.Ending
-	(*Incident)(nil),        // 66: fleetwave.v1.Incident
-	(*Notification)(nil),    // 67: fleetwave.v1.Notification
-	(*MissingHost)(nil),     // 68: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),      // 69: fleetwave.v1.Withdrawal
-	(*Revert)(nil),          // 70: fleetwave.v1.Revert
-	(*Proposal)(nil),        // 71: fleetwave.v1.Proposal
-	(*BuildResult)(nil),     // 72: fleetwave.v1.BuildResult
-	(*Commit)(nil),          // 73: fleetwave.v1.Commit
-	(*Tree)(nil),            // 74: fleetwave.v1.Tree
-	(*Trial)(nil),           // 75: fleetwave.v1.Trial
-	(*Round)(nil),           // 76: fleetwave.v1.Round
-	(*Awaited)(nil),         // 77: fleetwave.v1.Awaited
-	(*Hold)(nil),            // 78: fleetwave.v1.Hold
-	(*HoldOrder)(nil),       // 79: fleetwave.v1.HoldOrder
-	nil,                     // 80: fleetwave.v1.Node.LabelsEntry
-	nil,                     // 81: fleetwave.v1.Scope.ServicesEntry
-	nil,                     // 82: fleetwave.v1.Source.SubmodulesEntry
-	nil,                     // 83: fleetwave.v1.Run.EnvEntry
-	nil,                     // 84: fleetwave.v1.Run.SecretsEntry
-	nil,                     // 85: fleetwave.v1.Run.PortsEntry
-	nil,                     // 86: fleetwave.v1.Override.EnvEntry
-	nil,                     // 87: fleetwave.v1.Override.SecretsEntry
-	nil,                     // 88: fleetwave.v1.Health.HeadersEntry
-	nil,                     // 89: fleetwave.v1.Selector.LabelsEntry
-	nil,                     // 90: fleetwave.v1.Policy.MaxUnavailablePerEntry
-	nil,                     // 91: fleetwave.v1.Policy.KeepHealthyEntry
-	nil,                     // 92: fleetwave.v1.Comparison.HeadersEntry
-	nil,                     // 93: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                     // 94: fleetwave.v1.Goal.UnchangedSinceEntry
-	(*Round_Side)(nil),      // 95: fleetwave.v1.Round.Side
+	(Role)(0),             // 0: fleetwave.v1.Role
+	(Outcome)(0),          // 1: fleetwave.v1.Outcome
+	(Cause)(0),            // 2: fleetwave.v1.Cause
+	(Source_OnCulprit)(0), // 3: fleetwave.v1.Source.OnCulprit
+	(Run_Front)(0),        // 4: fleetwave.v1.Run.Front
+	(Run_Replace)(0),      // 5: fleetwave.v1.Run.Replace
+	(Run_Runtime)(0),      // 6: fleetwave.v1.Run.Runtime
+	(CanaryRun_Result)(0), // 7: fleetwave.v1.CanaryRun.Result
+	(Incident_Kind)(0),    // 8: fleetwave.v1.Incident.Kind
+	(Proposal_State)(0),   // 9: fleetwave.v1.Proposal.State
+	(Round_Outcome)(0),    // 10: fleetwave.v1.Round.Outcome
+	(Hold_Reason)(0),      // 11: fleetwave.v1.Hold.Reason
+	(Hold_Guard)(0),       // 12: fleetwave.v1.Hold.Guard
+	(*Signed)(nil),        // 13: fleetwave.v1.Signed
+	(*Stamp)(nil),         // 14: fleetwave.v1.Stamp
+	(*Node)(nil),          // 15: fleetwave.v1.Node
+	(*Scope)(nil),         // 16: fleetwave.v1.Scope
+	(*Session)(nil),       // 17: fleetwave.v1.Session
+	(*MemberList)(nil),    // 18: fleetwave.v1.MemberList
+	(*SerialRange)(nil),   // 19: fleetwave.v1.SerialRange
+	(*Keys)(nil),          // 20: fleetwave.v1.Keys
+	(*Envelope)(nil),      // 21: fleetwave.v1.Envelope
+	(*Limits)(nil),        // 22: fleetwave.v1.Limits
+	(*WanLimit)(nil),      // 23: fleetwave.v1.WanLimit
+	(*Service)(nil),       // 24: fleetwave.v1.Service
+	(*RolloutStage)(nil),  // 25: fleetwave.v1.RolloutStage
+	(*Window)(nil),        // 26: fleetwave.v1.Window
+	(*Source)(nil),        // 27: fleetwave.v1.Source
+	(*Forge)(nil),         // 28: fleetwave.v1.Forge
+	(*Run)(nil),           // 29: fleetwave.v1.Run
+	(*Port)(nil),          // 30: fleetwave.v1.Port
+	(*Resources)(nil),     // 31: fleetwave.v1.Resources
+	(*Override)(nil),      // 32: fleetwave.v1.Override
+	(*SecretRef)(nil),     // 33: fleetwave.v1.SecretRef
+	(*Health)(nil),        // 34: fleetwave.v1.Health
+	(*Selector)(nil),      // 35: fleetwave.v1.Selector
+	(*Values)(nil),        // 36: fleetwave.v1.Values
+	(*Policy)(nil),        // 37: fleetwave.v1.Policy
+	(*Amount)(nil),        // 38: fleetwave.v1.Amount
+	(*IgnoreSilent)(nil),  // 39: fleetwave.v1.IgnoreSilent
+	(*Canaries)(nil),      // 40: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 41: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 42: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 43: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 44: fleetwave.v1.Comparison
+	(*Build)(nil),         // 45: fleetwave.v1.Build
+	(*Release)(nil),       // 46: fleetwave.v1.Release
+	(*Stage)(nil),         // 47: fleetwave.v1.Stage
+	(*Goal)(nil),          // 48: fleetwave.v1.Goal
+	(*Assignment)(nil),    // 49: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),  // 50: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),   // 51: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 52: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 53: fleetwave.v1.Wave
+	(*Ending)(nil),        // 54: fleetwave.v1.Ending
+	(*Incident)(nil),      // 55: fleetwave.v1.Incident
+	(*Notification)(nil),  // 56: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 57: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 58: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 59: fleetwave.v1.Revert
+	(*Proposal)(nil),      // 60: fleetwave.v1.Proposal
+	(*BuildResult)(nil),   // 61: fleetwave.v1.BuildResult
+	(*Commit)(nil),        // 62: fleetwave.v1.Commit
+	(*Tree)(nil),          // 63: fleetwave.v1.Tree
+	(*Trial)(nil),         // 64: fleetwave.v1.Trial
+	(*Round)(nil),         // 65: fleetwave.v1.Round
+	(*Hold)(nil),          // 66: fleetwave.v1.Hold
+	(*HoldOrder)(nil),     // 67: fleetwave.v1.HoldOrder
+	nil,                   // 68: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 69: fleetwave.v1.Scope.ServicesEntry
+	nil,                   // 70: fleetwave.v1.Run.EnvEntry
+	nil,                   // 71: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 72: fleetwave.v1.Run.PortsEntry
+	nil,                   // 73: fleetwave.v1.Override.EnvEntry
+	nil,                   // 74: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 75: fleetwave.v1.Health.HeadersEntry
+	nil,                   // 76: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 77: fleetwave.v1.Comparison.HeadersEntry
+	nil,                   // 78: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                   // 79: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Round_Side)(nil),    // 80: fleetwave.v1.Round.Side
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	80,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	21,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
-	22,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
-	20,  // 4: fleetwave.v1.Node.drain:type_name -> fleetwave.v1.Drain
-	18,  // 5: fleetwave.v1.Drain.until:type_name -> fleetwave.v1.Stamp
-	0,   // 6: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	81,  // 7: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
-	19,  // 8: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	27,  // 9: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	25,  // 10: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	19,  // 11: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
-	24,  // 12: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
-	18,  // 13: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	26,  // 14: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	28,  // 15: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	32,  // 16: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	34,  // 17: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	41,  // 18: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	43,  // 19: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	30,  // 20: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	41,  // 21: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	31,  // 22: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
-	3,   // 23: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	82,  // 24: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.SubmodulesEntry
-	33,  // 25: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
-	4,   // 26: fleetwave.v1.Source.incremental:type_name -> fleetwave.v1.Source.Incremental
-	83,  // 27: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	84,  // 28: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	38,  // 29: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
-	5,   // 30: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	40,  // 31: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	6,   // 32: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	37,  // 33: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	7,   // 34: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	85,  // 35: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	35,  // 36: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
-	41,  // 37: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	86,  // 38: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	87,  // 39: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	88,  // 40: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	89,  // 41: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	50,  // 42: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	48,  // 43: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	46,  // 44: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	44,  // 45: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	44,  // 46: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	45,  // 47: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	90,  // 48: fleetwave.v1.Policy.max_unavailable_per:type_name -> fleetwave.v1.Policy.MaxUnavailablePerEntry
-	91,  // 49: fleetwave.v1.Policy.keep_healthy:type_name -> fleetwave.v1.Policy.KeepHealthyEntry
-	44,  // 50: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	41,  // 51: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	18,  // 52: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	18,  // 53: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	18,  // 54: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	8,   // 55: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	92,  // 56: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	93,  // 57: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
-	18,  // 58: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	18,  // 59: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	18,  // 60: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	18,  // 61: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	53,  // 62: fleetwave.v1.Build.variants:type_name -> fleetwave.v1.Variant
-	53,  // 63: fleetwave.v1.Bundle.variants:type_name -> fleetwave.v1.Variant
-	34,  // 64: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	9,   // 65: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
-	41,  // 66: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	58,  // 67: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	54,  // 68: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	54,  // 69: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	94,  // 70: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	59,  // 71: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
-	55,  // 72: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	34,  // 73: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	48,  // 74: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	52,  // 75: fleetwave.v1.Goal.bundles:type_name -> fleetwave.v1.Bundle
-	57,  // 76: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
-	54,  // 77: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	54,  // 78: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	55,  // 79: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	60,  // 80: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	10,  // 81: fleetwave.v1.SingleRun.result:type_name -> fleetwave.v1.SingleRun.Result
-	54,  // 82: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	54,  // 83: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	54,  // 84: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	54,  // 85: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	43,  // 86: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	18,  // 87: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	64,  // 88: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	65,  // 89: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	69,  // 90: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	18,  // 91: fleetwave.v1.Rollout.failing_late:type_name -> fleetwave.v1.Stamp
-	63,  // 92: fleetwave.v1.Rollout.retest:type_name -> fleetwave.v1.Retest
-	18,  // 93: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	18,  // 94: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 95: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 96: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	18,  // 97: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	18,  // 98: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	68,  // 99: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	11,  // 100: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	18,  // 101: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	18,  // 102: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	62,  // 103: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	47,  // 104: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	73,  // 105: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	73,  // 106: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	66,  // 107: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	18,  // 108: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	18,  // 109: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	18,  // 110: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	71,  // 111: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	12,  // 112: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	18,  // 113: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	18,  // 114: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	18,  // 115: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	18,  // 116: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	70,  // 117: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	72,  // 118: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	73,  // 119: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	18,  // 120: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	47,  // 121: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	75,  // 122: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	78,  // 123: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	79,  // 124: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	77,  // 125: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
-	18,  // 126: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
-	72,  // 127: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	18,  // 128: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	18,  // 129: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	18,  // 130: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	74,  // 131: fleetwave.v1.Trial.lost_whole:type_name -> fleetwave.v1.Tree
-	76,  // 132: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	76,  // 133: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	76,  // 134: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	95,  // 135: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	95,  // 136: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	18,  // 137: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	18,  // 138: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	18,  // 139: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	13,  // 140: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	14,  // 141: fleetwave.v1.Awaited.reason:type_name -> fleetwave.v1.Awaited.Reason
-	15,  // 142: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	16,  // 143: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	18,  // 144: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 145: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	39,  // 146: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	36,  // 147: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	39,  // 148: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	42,  // 149: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	44,  // 150: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
-	74,  // 151: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	8,   // 152: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	153, // [153:153] is the sub-list for method output_type
-	153, // [153:153] is the sub-list for method input_type
-	153, // [153:153] is the sub-list for extension type_name
-	153, // [153:153] is the sub-list for extension extendee
-	0,   // [0:153] is the sub-list for field type_name
+	68,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	16,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
+	17,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
+	0,   // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
+	69,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	15,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	22,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	20,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	15,  // 9: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
+	19,  // 10: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
+	14,  // 11: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	21,  // 12: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	23,  // 13: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	27,  // 14: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	29,  // 15: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	35,  // 16: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	37,  // 17: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	25,  // 18: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	35,  // 19: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	26,  // 20: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	3,   // 21: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
+	28,  // 22: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	70,  // 23: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	71,  // 24: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	32,  // 25: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	4,   // 26: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	34,  // 27: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	5,   // 28: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	31,  // 29: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	6,   // 30: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	72,  // 31: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	35,  // 32: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	73,  // 33: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	74,  // 34: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	75,  // 35: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	76,  // 36: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	44,  // 37: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	42,  // 38: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	40,  // 39: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	38,  // 40: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	38,  // 41: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	39,  // 42: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	38,  // 43: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	35,  // 44: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	14,  // 45: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	14,  // 46: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	14,  // 47: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	7,   // 48: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	77,  // 49: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	78,  // 50: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	14,  // 51: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	14,  // 52: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	14,  // 53: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	14,  // 54: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	29,  // 55: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	35,  // 56: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	49,  // 57: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	46,  // 58: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	46,  // 59: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	79,  // 60: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	47,  // 61: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	29,  // 62: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	42,  // 63: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	46,  // 64: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	46,  // 65: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	47,  // 66: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	50,  // 67: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	46,  // 68: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	46,  // 69: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	46,  // 70: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	46,  // 71: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	37,  // 72: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	14,  // 73: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	53,  // 74: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	54,  // 75: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	58,  // 76: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	14,  // 77: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	14,  // 78: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 79: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 80: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	14,  // 81: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	14,  // 82: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	57,  // 83: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	8,   // 84: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	14,  // 85: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	14,  // 86: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	52,  // 87: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	41,  // 88: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	62,  // 89: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	62,  // 90: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	55,  // 91: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	14,  // 92: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	14,  // 93: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	14,  // 94: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	60,  // 95: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	9,   // 96: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	14,  // 97: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	14,  // 98: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	14,  // 99: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	14,  // 100: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	59,  // 101: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	61,  // 102: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	62,  // 103: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	14,  // 104: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	41,  // 105: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	64,  // 106: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	66,  // 107: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	67,  // 108: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	14,  // 109: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	14,  // 110: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	14,  // 111: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	65,  // 112: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	65,  // 113: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	65,  // 114: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	80,  // 115: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	80,  // 116: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	14,  // 117: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	14,  // 118: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	14,  // 119: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	10,  // 120: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	11,  // 121: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	12,  // 122: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	14,  // 123: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 124: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	33,  // 125: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	30,  // 126: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	33,  // 127: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	36,  // 128: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	63,  // 129: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	7,   // 130: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	131, // [131:131] is the sub-list for method output_type
+	131, // [131:131] is the sub-list for method input_type
+	131, // [131:131] is the sub-list for extension type_name
+	131, // [131:131] is the sub-list for extension extendee
+	0,   // [0:131] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -9156,15 +7651,15 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
-	file_fleet_proto_msgTypes[15].OneofWrappers = []any{}
-	file_fleet_proto_msgTypes[33].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[14].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
-			NumEnums:      17,
-			NumMessages:   79,
+			NumEnums:      13,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,12 +38,8 @@ type GuardCall struct {
 	// Each end says which member list it has, and sends it if the other's is older.
 	MemberListVersion uint64  `protobuf:"varint,6,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"`
 	MemberList        *Signed `protobuf:"bytes,7,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
-	// Deprecated: Marked as deprecated in guard.proto.
-	Abstain bool `protobuf:"varint,8,opt,name=abstain,proto3" json:"abstain,omitempty"`
-	// With a probe, says that the leader is making way for this controller. The others do not stand for election for a few seconds.
-	Successor string `protobuf:"bytes,860,opt,name=successor,proto3" json:"successor,omitempty"`
-	// With a probe, has a controller begin a write, so that its next Standing says how quick its disk is now.
-	TimeWrite     bool `protobuf:"varint,861,opt,name=time_write,json=timeWrite,proto3" json:"time_write,omitempty"`
+	// With a probe, asks a controller not to stand for election for a few seconds, since the leader is making way for another.
+	Abstain       bool `protobuf:"varint,8,opt,name=abstain,proto3" json:"abstain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,24 +123,9 @@ func (x *GuardCall) GetMemberList() *Signed {
 	return nil
 }
 
-// Deprecated: Marked as deprecated in guard.proto.
 func (x *GuardCall) GetAbstain() bool {
 	if x != nil {
 		return x.Abstain
-	}
-	return false
-}
-
-func (x *GuardCall) GetSuccessor() string {
-	if x != nil {
-		return x.Successor
-	}
-	return ""
-}
-
-func (x *GuardCall) GetTimeWrite() bool {
-	if x != nil {
-		return x.TimeWrite
 	}
 	return false
 }
@@ -276,11 +257,7 @@ type Standing struct {
 	// The highest Snapshot.version that it supports.
 	StateVersion uint32 `protobuf:"varint,500,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	// It stores the log and votes, but would step down if it were elected.
-	CannotLead bool `protobuf:"varint,501,opt,name=cannot_lead,json=cannotLead,proto3" json:"cannot_lead,omitempty"`
-	// How long its last write to the log took, or the one under way if that has taken longer.
-	WriteMs int64 `protobuf:"varint,860,opt,name=write_ms,json=writeMs,proto3" json:"write_ms,omitempty"`
-	// How long it now takes to hear back from a majority of the voters.
-	RoundTripMs   int64 `protobuf:"varint,861,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	CannotLead    bool `protobuf:"varint,501,opt,name=cannot_lead,json=cannotLead,proto3" json:"cannot_lead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,20 +388,6 @@ func (x *Standing) GetCannotLead() bool {
 		return x.CannotLead
 	}
 	return false
-}
-
-func (x *Standing) GetWriteMs() int64 {
-	if x != nil {
-		return x.WriteMs
-	}
-	return 0
-}
-
-func (x *Standing) GetRoundTripMs() int64 {
-	if x != nil {
-		return x.RoundTripMs
-	}
-	return 0
 }
 
 // The least and the most that the clock of this term's leader would read now.
@@ -618,7 +581,7 @@ var File_guard_proto protoreflect.FileDescriptor
 
 const file_guard_proto_rawDesc = "" +
 	"\n" +
-	"\vguard.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\xc9\x02\n" +
+	"\vguard.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\x86\x02\n" +
 	"\tGuardCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x14\n" +
@@ -627,11 +590,8 @@ const file_guard_proto_rawDesc = "" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12.\n" +
 	"\x13member_list_version\x18\x06 \x01(\x04R\x11memberListVersion\x125\n" +
 	"\vmember_list\x18\a \x01(\v2\x14.fleetwave.v1.SignedR\n" +
-	"memberList\x12\x1c\n" +
-	"\aabstain\x18\b \x01(\bB\x02\x18\x01R\aabstain\x12\x1d\n" +
-	"\tsuccessor\x18\xdc\x06 \x01(\tR\tsuccessor\x12\x1e\n" +
-	"\n" +
-	"time_write\x18\xdd\x06 \x01(\bR\ttimeWrite\"\xd4\x02\n" +
+	"memberList\x12\x18\n" +
+	"\aabstain\x18\b \x01(\bR\aabstain\"\xd4\x02\n" +
 	"\n" +
 	"GuardReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -642,7 +602,7 @@ const file_guard_proto_rawDesc = "" +
 	"\x13member_list_version\x18\x06 \x01(\x04R\x11memberListVersion\x125\n" +
 	"\vmember_list\x18\a \x01(\v2\x14.fleetwave.v1.SignedR\n" +
 	"memberList\x12:\n" +
-	"\x19saved_member_list_version\x18\xd8\x04 \x01(\x04R\x16savedMemberListVersion\"\xd7\x03\n" +
+	"\x19saved_member_list_version\x18\xd8\x04 \x01(\x04R\x16savedMemberListVersion\"\x96\x03\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -661,9 +621,7 @@ const file_guard_proto_rawDesc = "" +
 	"\x05links\x18\x14 \x03(\tR\x05links\x12$\n" +
 	"\rstate_version\x18\xf4\x03 \x01(\rR\fstateVersion\x12 \n" +
 	"\vcannot_lead\x18\xf5\x03 \x01(\bR\n" +
-	"cannotLead\x12\x1a\n" +
-	"\bwrite_ms\x18\xdc\x06 \x01(\x03R\awriteMs\x12#\n" +
-	"\rround_trip_ms\x18\xdd\x06 \x01(\x03R\vroundTripMs\"U\n" +
+	"cannotLead\"U\n" +
 	"\vClockBounds\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\bleast_ns\x18\x02 \x01(\x03R\aleastNs\x12\x17\n" +

@@ -280,10 +280,8 @@ type Containment struct {
 	Lacks []string `protobuf:"bytes,1,rep,name=lacks,proto3" json:"lacks,omitempty"`
 	// Why the host cannot enforce a limit, by its key under run.limits.
 	UnenforceableLimits map[string]string `protobuf:"bytes,2,rep,name=unenforceable_limits,json=unenforceableLimits,proto3" json:"unenforceable_limits,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Where the host runs builds from, and why, as a sentence.
-	BuildsRun     string `protobuf:"bytes,890,opt,name=builds_run,json=buildsRun,proto3" json:"builds_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Containment) Reset() {
@@ -328,13 +326,6 @@ func (x *Containment) GetUnenforceableLimits() map[string]string {
 		return x.UnenforceableLimits
 	}
 	return nil
-}
-
-func (x *Containment) GetBuildsRun() string {
-	if x != nil {
-		return x.BuildsRun
-	}
-	return ""
 }
 
 type ProgramLogRequest struct {
@@ -518,8 +509,6 @@ type SupervisorOrder struct {
 	//	*SupervisorOrder_Renew
 	//	*SupervisorOrder_HandOver
 	//	*SupervisorOrder_Kill
-	//	*SupervisorOrder_AnnounceStop
-	//	*SupervisorOrder_CancelStop
 	Order isSupervisorOrder_Order `protobuf_oneof:"order"`
 	// Set on a stop order whose purpose is to let another program start.
 	MakeWay       *MakeWay `protobuf:"bytes,6,opt,name=make_way,json=makeWay,proto3" json:"make_way,omitempty"`
@@ -634,24 +623,6 @@ func (x *SupervisorOrder) GetKill() uint64 {
 	return 0
 }
 
-func (x *SupervisorOrder) GetAnnounceStop() uint64 {
-	if x != nil {
-		if x, ok := x.Order.(*SupervisorOrder_AnnounceStop); ok {
-			return x.AnnounceStop
-		}
-	}
-	return 0
-}
-
-func (x *SupervisorOrder) GetCancelStop() uint64 {
-	if x != nil {
-		if x, ok := x.Order.(*SupervisorOrder_CancelStop); ok {
-			return x.CancelStop
-		}
-	}
-	return 0
-}
-
 func (x *SupervisorOrder) GetMakeWay() *MakeWay {
 	if x != nil {
 		return x.MakeWay
@@ -695,15 +666,6 @@ type SupervisorOrder_Kill struct {
 	Kill uint64 `protobuf:"varint,620,opt,name=kill,proto3,oneof"`
 }
 
-type SupervisorOrder_AnnounceStop struct {
-	// Fail the path of run.advertise, because this program is to be stopped. That lapses if it is not.
-	AnnounceStop uint64 `protobuf:"varint,1040,opt,name=announce_stop,json=announceStop,proto3,oneof"`
-}
-
-type SupervisorOrder_CancelStop struct {
-	CancelStop uint64 `protobuf:"varint,1041,opt,name=cancel_stop,json=cancelStop,proto3,oneof"`
-}
-
 func (*SupervisorOrder_Start) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_Switch) isSupervisorOrder_Order() {}
@@ -717,10 +679,6 @@ func (*SupervisorOrder_Renew) isSupervisorOrder_Order() {}
 func (*SupervisorOrder_HandOver) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_Kill) isSupervisorOrder_Order() {}
-
-func (*SupervisorOrder_AnnounceStop) isSupervisorOrder_Order() {}
-
-func (*SupervisorOrder_CancelStop) isSupervisorOrder_Order() {}
 
 type MakeWay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -803,9 +761,7 @@ type StartProgram struct {
 	// The agent's --volumes, if it has one. For a run.data that is a name, data_dir is the path in the agent's data folder, which may lead elsewhere.
 	VolumesDir string `protobuf:"bytes,620,opt,name=volumes_dir,json=volumesDir,proto3" json:"volumes_dir,omitempty"`
 	// The release has yet to succeed.
-	Candidate bool `protobuf:"varint,640,opt,name=candidate,proto3" json:"candidate,omitempty"`
-	// Set in place of dir if the build is frozen in memory. It is a frozenfs.Handle.
-	Frozen        string `protobuf:"bytes,890,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Candidate     bool `protobuf:"varint,640,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,13 +899,6 @@ func (x *StartProgram) GetCandidate() bool {
 		return x.Candidate
 	}
 	return false
-}
-
-func (x *StartProgram) GetFrozen() string {
-	if x != nil {
-		return x.Frozen
-	}
-	return ""
 }
 
 type SecretVariable struct {
@@ -1141,11 +1090,7 @@ type SupervisorState struct {
 	// Deprecated: Marked as deprecated in host.proto.
 	OwnSockets bool `protobuf:"varint,13,opt,name=own_sockets,json=ownSockets,proto3" json:"own_sockets,omitempty"`
 	// In the last day, a program was killed here because it had not exited by the end of its drain.
-	HasKilled bool `protobuf:"varint,620,opt,name=has_killed,json=hasKilled,proto3" json:"has_killed,omitempty"`
-	// It understands StartProgram.frozen.
-	RunsFrozen bool `protobuf:"varint,890,opt,name=runs_frozen,json=runsFrozen,proto3" json:"runs_frozen,omitempty"`
-	// It understands run.advertise.
-	Advertises    bool `protobuf:"varint,1040,opt,name=advertises,proto3" json:"advertises,omitempty"`
+	HasKilled     bool `protobuf:"varint,620,opt,name=has_killed,json=hasKilled,proto3" json:"has_killed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1251,20 +1196,6 @@ func (x *SupervisorState) GetHasKilled() bool {
 	return false
 }
 
-func (x *SupervisorState) GetRunsFrozen() bool {
-	if x != nil {
-		return x.RunsFrozen
-	}
-	return false
-}
-
-func (x *SupervisorState) GetAdvertises() bool {
-	if x != nil {
-		return x.Advertises
-	}
-	return false
-}
-
 type ReleaseTraffic struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Release string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
@@ -1358,8 +1289,6 @@ type Program struct {
 	ReadyNs        int64 `protobuf:"varint,9,opt,name=ready_ns,json=readyNs,proto3" json:"ready_ns,omitempty"`
 	FaultNs        int64 `protobuf:"varint,10,opt,name=fault_ns,json=faultNs,proto3" json:"fault_ns,omitempty"`
 	Pid            int32 `protobuf:"varint,11,opt,name=pid,proto3" json:"pid,omitempty"`
-	// With run.once: it has exited with 0, which is no fault.
-	Done bool `protobuf:"varint,1120,opt,name=done,proto3" json:"done,omitempty"`
 	// With FAULT_HOST: the build's own code had begun to run, so it may have caused what looks like the host's trouble.
 	Ran bool `protobuf:"varint,20,opt,name=ran,proto3" json:"ran,omitempty"`
 	// Its permit has run out while it was being prepared or, with the inherit front, before it was ready. It goes on once it is given another.
@@ -1379,11 +1308,9 @@ type Program struct {
 	// It has been sent its stop signal.
 	Signalled bool `protobuf:"varint,621,opt,name=signalled,proto3" json:"signalled,omitempty"`
 	// Its drain is over, and it is not killed, because it has data and its settings state no drain.
-	Overdue bool `protobuf:"varint,622,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// Since when the path of run.advertise has failed because it is to be stopped. Zero if that is not so.
-	StopAnnouncedNs int64 `protobuf:"varint,1040,opt,name=stop_announced_ns,json=stopAnnouncedNs,proto3" json:"stop_announced_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Overdue       bool `protobuf:"varint,622,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Program) Reset() {
@@ -1493,13 +1420,6 @@ func (x *Program) GetPid() int32 {
 	return 0
 }
 
-func (x *Program) GetDone() bool {
-	if x != nil {
-		return x.Done
-	}
-	return false
-}
-
 func (x *Program) GetRan() bool {
 	if x != nil {
 		return x.Ran
@@ -1569,13 +1489,6 @@ func (x *Program) GetOverdue() bool {
 		return x.Overdue
 	}
 	return false
-}
-
-func (x *Program) GetStopAnnouncedNs() int64 {
-	if x != nil {
-		return x.StopAnnouncedNs
-	}
-	return 0
 }
 
 // What an agent keeps on disk about one service.
@@ -1674,8 +1587,6 @@ type Record struct {
 	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Started bool                   `protobuf:"varint,2,opt,name=started,proto3" json:"started,omitempty"`
 	Failed  bool                   `protobuf:"varint,8,opt,name=failed,proto3" json:"failed,omitempty"`
-	// With run.once: its program has exited with 0.
-	Done bool `protobuf:"varint,1120,opt,name=done,proto3" json:"done,omitempty"`
 	// Failures since it last ran well for some minutes.
 	Strikes     uint32 `protobuf:"varint,3,opt,name=strikes,proto3" json:"strikes,omitempty"`
 	GaveUp      bool   `protobuf:"varint,4,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
@@ -1702,11 +1613,7 @@ type Record struct {
 	// For a candidate: a program of it is running, or is about to. An agent that finds none knows that the host went down.
 	Running bool `protobuf:"varint,17,opt,name=running,proto3" json:"running,omitempty"`
 	// How often the host has gone down while the candidate was running.
-	HostLosses uint32 `protobuf:"varint,18,opt,name=host_losses,json=hostLosses,proto3" json:"host_losses,omitempty"`
-	// For a candidate: it has served a bake of this length without a break, and has not failed since.
-	ServedBakeMs int64 `protobuf:"varint,820,opt,name=served_bake_ms,json=servedBakeMs,proto3" json:"served_bake_ms,omitempty"`
-	// For a candidate: it had served its bake at one of the host_losses.
-	LostAfterBake bool `protobuf:"varint,1240,opt,name=lost_after_bake,json=lostAfterBake,proto3" json:"lost_after_bake,omitempty"`
+	HostLosses    uint32 `protobuf:"varint,18,opt,name=host_losses,json=hostLosses,proto3" json:"host_losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1758,13 +1665,6 @@ func (x *Record) GetStarted() bool {
 func (x *Record) GetFailed() bool {
 	if x != nil {
 		return x.Failed
-	}
-	return false
-}
-
-func (x *Record) GetDone() bool {
-	if x != nil {
-		return x.Done
 	}
 	return false
 }
@@ -1874,20 +1774,6 @@ func (x *Record) GetHostLosses() uint32 {
 	return 0
 }
 
-func (x *Record) GetServedBakeMs() int64 {
-	if x != nil {
-		return x.ServedBakeMs
-	}
-	return 0
-}
-
-func (x *Record) GetLostAfterBake() bool {
-	if x != nil {
-		return x.LostAfterBake
-	}
-	return false
-}
-
 var File_host_proto protoreflect.FileDescriptor
 
 const file_host_proto_rawDesc = "" +
@@ -1896,12 +1782,10 @@ const file_host_proto_rawDesc = "" +
 	"host.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"'\n" +
 	"\vGoalRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\"\x14\n" +
-	"\x12ContainmentRequest\"\xf2\x01\n" +
+	"\x12ContainmentRequest\"\xd2\x01\n" +
 	"\vContainment\x12\x14\n" +
 	"\x05lacks\x18\x01 \x03(\tR\x05lacks\x12e\n" +
-	"\x14unenforceable_limits\x18\x02 \x03(\v22.fleetwave.v1.Containment.UnenforceableLimitsEntryR\x13unenforceableLimits\x12\x1e\n" +
-	"\n" +
-	"builds_run\x18\xfa\x06 \x01(\tR\tbuildsRun\x1aF\n" +
+	"\x14unenforceable_limits\x18\x02 \x03(\v22.fleetwave.v1.Containment.UnenforceableLimitsEntryR\x13unenforceableLimits\x1aF\n" +
 	"\x18UnenforceableLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"{\n" +
@@ -1915,7 +1799,7 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"ProgramLog\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12+\n" +
-	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\xb0\x03\n" +
+	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\xe4\x02\n" +
 	"\x0fSupervisorOrder\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.fleetwave.v1.StartProgramH\x00R\x05start\x125\n" +
@@ -1924,15 +1808,12 @@ const file_host_proto_rawDesc = "" +
 	"\x04exit\x18\x05 \x01(\bH\x00R\x04exit\x121\n" +
 	"\x05renew\x18\a \x01(\v2\x19.fleetwave.v1.RenewPermitH\x00R\x05renew\x12\x1d\n" +
 	"\thand_over\x18\b \x01(\tH\x00R\bhandOver\x12\x15\n" +
-	"\x04kill\x18\xec\x04 \x01(\x04H\x00R\x04kill\x12&\n" +
-	"\rannounce_stop\x18\x90\b \x01(\x04H\x00R\fannounceStop\x12\"\n" +
-	"\vcancel_stop\x18\x91\b \x01(\x04H\x00R\n" +
-	"cancelStop\x120\n" +
+	"\x04kill\x18\xec\x04 \x01(\x04H\x00R\x04kill\x120\n" +
 	"\bmake_way\x18\x06 \x01(\v2\x15.fleetwave.v1.MakeWayR\amakeWayB\a\n" +
 	"\x05order\"F\n" +
 	"\aMakeWay\x12\x13\n" +
 	"\x05by_ns\x18\x01 \x01(\x03R\x04byNs\x12&\n" +
-	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xca\x05\n" +
+	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xb1\x05\n" +
 	"\fStartProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x13\n" +
@@ -1949,8 +1830,7 @@ const file_host_proto_rawDesc = "" +
 	"\trenewable\x18\xa3\x01 \x01(\bR\trenewable\x12 \n" +
 	"\vvolumes_dir\x18\xec\x04 \x01(\tR\n" +
 	"volumesDir\x12\x1d\n" +
-	"\tcandidate\x18\x80\x05 \x01(\bR\tcandidate\x12\x17\n" +
-	"\x06frozen\x18\xfa\x06 \x01(\tR\x06frozen\x1a6\n" +
+	"\tcandidate\x18\x80\x05 \x01(\bR\tcandidate\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
@@ -1966,7 +1846,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
-	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xb2\x03\n" +
+	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xef\x02\n" +
 	"\x0fSupervisorState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x13\n" +
@@ -1980,18 +1860,13 @@ const file_host_proto_rawDesc = "" +
 	"\vown_sockets\x18\r \x01(\bB\x02\x18\x01R\n" +
 	"ownSockets\x12\x1e\n" +
 	"\n" +
-	"has_killed\x18\xec\x04 \x01(\bR\thasKilled\x12 \n" +
-	"\vruns_frozen\x18\xfa\x06 \x01(\bR\n" +
-	"runsFrozen\x12\x1f\n" +
-	"\n" +
-	"advertises\x18\x90\b \x01(\bR\n" +
-	"advertises\"\xc8\x01\n" +
+	"has_killed\x18\xec\x04 \x01(\bR\thasKilled\"\xc8\x01\n" +
 	"\x0eReleaseTraffic\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xcf\a\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\x8d\a\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -2005,8 +1880,7 @@ const file_host_proto_rawDesc = "" +
 	"\bready_ns\x18\t \x01(\x03R\areadyNs\x12\x19\n" +
 	"\bfault_ns\x18\n" +
 	" \x01(\x03R\afaultNs\x12\x10\n" +
-	"\x03pid\x18\v \x01(\x05R\x03pid\x12\x13\n" +
-	"\x04done\x18\xe0\b \x01(\bR\x04done\x12\x10\n" +
+	"\x03pid\x18\v \x01(\x05R\x03pid\x12\x10\n" +
 	"\x03ran\x18\x14 \x01(\bR\x03ran\x12#\n" +
 	"\rawaits_permit\x18\x15 \x01(\bR\fawaitsPermit\x12\x1c\n" +
 	"\tunchecked\x18\x16 \x01(\bR\tunchecked\x12#\n" +
@@ -2017,8 +1891,7 @@ const file_host_proto_rawDesc = "" +
 	"\tpreparing\x18\x1a \x01(\bR\tpreparing\x12%\n" +
 	"\x0edrain_began_ns\x18\xec\x04 \x01(\x03R\fdrainBeganNs\x12\x1d\n" +
 	"\tsignalled\x18\xed\x04 \x01(\bR\tsignalled\x12\x19\n" +
-	"\aoverdue\x18\xee\x04 \x01(\bR\aoverdue\x12+\n" +
-	"\x11stop_announced_ns\x18\x90\b \x01(\x03R\x0fstopAnnouncedNs\"{\n" +
+	"\aoverdue\x18\xee\x04 \x01(\bR\aoverdue\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +
@@ -2041,12 +1914,11 @@ const file_host_proto_rawDesc = "" +
 	"\x06judged\x18\x04 \x03(\x04R\x06judged\x12\x1f\n" +
 	"\vhas_started\x18\x05 \x01(\bR\n" +
 	"hasStarted\x12\x18\n" +
-	"\aunsaved\x18\x06 \x01(\bR\aunsaved\"\xfc\x05\n" +
+	"\aunsaved\x18\x06 \x01(\bR\aunsaved\"\x97\x05\n" +
 	"\x06Record\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x16\n" +
-	"\x06failed\x18\b \x01(\bR\x06failed\x12\x13\n" +
-	"\x04done\x18\xe0\b \x01(\bR\x04done\x12\x18\n" +
+	"\x06failed\x18\b \x01(\bR\x06failed\x12\x18\n" +
 	"\astrikes\x18\x03 \x01(\rR\astrikes\x12\x17\n" +
 	"\agave_up\x18\x04 \x01(\bR\x06gaveUp\x12!\n" +
 	"\flast_failure\x18\x05 \x01(\tR\vlastFailure\x12\x1d\n" +
@@ -2065,9 +1937,7 @@ const file_host_proto_rawDesc = "" +
 	"\x0elongest_run_ms\x18\x10 \x01(\x03R\flongestRunMs\x12\x18\n" +
 	"\arunning\x18\x11 \x01(\bR\arunning\x12\x1f\n" +
 	"\vhost_losses\x18\x12 \x01(\rR\n" +
-	"hostLosses\x12%\n" +
-	"\x0eserved_bake_ms\x18\xb4\x06 \x01(\x03R\fservedBakeMs\x12'\n" +
-	"\x0flost_after_bake\x18\xd8\t \x01(\bR\rlostAfterBake\"c\n" +
+	"hostLosses\"c\n" +
 	"\bFallback\x12\x18\n" +
 	"\x14FALLBACK_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fFALLBACK_STARTS\x10\x01\x12\x12\n" +
@@ -2171,8 +2041,6 @@ func file_host_proto_init() {
 		(*SupervisorOrder_Renew)(nil),
 		(*SupervisorOrder_HandOver)(nil),
 		(*SupervisorOrder_Kill)(nil),
-		(*SupervisorOrder_AnnounceStop)(nil),
-		(*SupervisorOrder_CancelStop)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

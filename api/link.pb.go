@@ -64,21 +64,10 @@ const (
 	Fact_KIND_FAILS_ALONE Fact_Kind = 16
 	// The subject is a rollout: the host has gone down more than once while its release was running.
 	Fact_KIND_WENT_DOWN_TWICE Fact_Kind = 17
-	// The subject is a rollout: the host has gone down while its release was running, and had served its bake by then.
-	Fact_KIND_WENT_DOWN_AFTER_BAKE Fact_Kind = 1240
-	// The subject is a rollout: the host has gone down during it, on the old release or before it had served its bake.
-	Fact_KIND_WENT_DOWN_BEFORE_BAKE Fact_Kind = 1241
 	// The subject is a canary run: KIND_STARTED holds, but the program is still being prepared, and none of its code runs.
 	Fact_KIND_PREPARING Fact_Kind = 18
 	// The host has nothing healthy and cannot fetch its build. This release is its last good one, and the goal does not name it.
 	Fact_KIND_LEFT_BEHIND Fact_Kind = 19
-	// The subject is a rollout, a space and a number: its program that failed last had run for nearly so many seconds.
-	Fact_KIND_FAILED_AT_AGE Fact_Kind = 1080
-	// With run.once. The subject is a rollout, a colon and a ticket: the host is ready to run the program, if it is permitted to.
-	Fact_KIND_OFFERS_RUN Fact_Kind = 1120
-	// The subject is a rollout: its program has exited with 0, or the host cannot tell what became of it. See also KIND_FAILED.
-	Fact_KIND_RUN_DONE Fact_Kind = 1121
-	Fact_KIND_RUN_LOST Fact_Kind = 1122
 	// There is no subject. In the last day, a program was killed here because it had not exited by the end of its drain.
 	Fact_KIND_KILLED Fact_Kind = 620
 	// There is no subject. A program with data has outlasted its drain, and the host waits for it to exit.
@@ -87,10 +76,6 @@ const (
 	Fact_KIND_DRAINING Fact_Kind = 622
 	// The subject is the stable release: it has failed to start beside a healthy program that was rolled back, which goes on serving.
 	Fact_KIND_KEEPS_ROLLED_BACK Fact_Kind = 640
-	// The subject is the name of a Bottleneck: the host has been fetching or verifying builds for some time, and mostly waits for that.
-	Fact_KIND_HELD_UP_BY Fact_Kind = 820
-	// There is no subject. The program is about to be stopped, so that run.advertise fails, or the host is drained and it has yet to exit.
-	Fact_KIND_STOPPING Fact_Kind = 1040
 	// These are about the host, and not about a service. The subject is a processor, by Go's name for it, or a version of Fleetwave.
 	Fact_KIND_PROCESSOR          Fact_Kind = 30
 	Fact_KIND_AGENT_VERSION      Fact_Kind = 31
@@ -102,80 +87,64 @@ const (
 // Enum value maps for Fact_Kind.
 var (
 	Fact_Kind_name = map[int32]string{
-		0:    "KIND_UNSPECIFIED",
-		1:    "KIND_HOLDS",
-		2:    "KIND_SERVES",
-		3:    "KIND_HEALTHY",
-		4:    "KIND_STARTED",
-		5:    "KIND_FAILED",
-		6:    "KIND_GAVE_UP",
-		7:    "KIND_KEEPS_FAILING",
-		8:    "KIND_FAILURES",
-		9:    "KIND_FALLBACK_STARTS",
-		10:   "KIND_FALLBACK_FAILS",
-		11:   "KIND_BLOCKED",
-		12:   "KIND_CANNOT_TELL",
-		13:   "KIND_FAILED_TWICE",
-		14:   "KIND_ON_PROBATION",
-		15:   "KIND_WELL_WITHOUT_TRAFFIC",
-		16:   "KIND_FAILS_ALONE",
-		17:   "KIND_WENT_DOWN_TWICE",
-		1240: "KIND_WENT_DOWN_AFTER_BAKE",
-		1241: "KIND_WENT_DOWN_BEFORE_BAKE",
-		18:   "KIND_PREPARING",
-		19:   "KIND_LEFT_BEHIND",
-		1080: "KIND_FAILED_AT_AGE",
-		1120: "KIND_OFFERS_RUN",
-		1121: "KIND_RUN_DONE",
-		1122: "KIND_RUN_LOST",
-		620:  "KIND_KILLED",
-		621:  "KIND_AWAITS_EXIT",
-		622:  "KIND_DRAINING",
-		640:  "KIND_KEEPS_ROLLED_BACK",
-		820:  "KIND_HELD_UP_BY",
-		1040: "KIND_STOPPING",
-		30:   "KIND_PROCESSOR",
-		31:   "KIND_AGENT_VERSION",
-		32:   "KIND_SUPERVISOR_VERSION",
-		600:  "KIND_CLONED",
+		0:   "KIND_UNSPECIFIED",
+		1:   "KIND_HOLDS",
+		2:   "KIND_SERVES",
+		3:   "KIND_HEALTHY",
+		4:   "KIND_STARTED",
+		5:   "KIND_FAILED",
+		6:   "KIND_GAVE_UP",
+		7:   "KIND_KEEPS_FAILING",
+		8:   "KIND_FAILURES",
+		9:   "KIND_FALLBACK_STARTS",
+		10:  "KIND_FALLBACK_FAILS",
+		11:  "KIND_BLOCKED",
+		12:  "KIND_CANNOT_TELL",
+		13:  "KIND_FAILED_TWICE",
+		14:  "KIND_ON_PROBATION",
+		15:  "KIND_WELL_WITHOUT_TRAFFIC",
+		16:  "KIND_FAILS_ALONE",
+		17:  "KIND_WENT_DOWN_TWICE",
+		18:  "KIND_PREPARING",
+		19:  "KIND_LEFT_BEHIND",
+		620: "KIND_KILLED",
+		621: "KIND_AWAITS_EXIT",
+		622: "KIND_DRAINING",
+		640: "KIND_KEEPS_ROLLED_BACK",
+		30:  "KIND_PROCESSOR",
+		31:  "KIND_AGENT_VERSION",
+		32:  "KIND_SUPERVISOR_VERSION",
+		600: "KIND_CLONED",
 	}
 	Fact_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED":           0,
-		"KIND_HOLDS":                 1,
-		"KIND_SERVES":                2,
-		"KIND_HEALTHY":               3,
-		"KIND_STARTED":               4,
-		"KIND_FAILED":                5,
-		"KIND_GAVE_UP":               6,
-		"KIND_KEEPS_FAILING":         7,
-		"KIND_FAILURES":              8,
-		"KIND_FALLBACK_STARTS":       9,
-		"KIND_FALLBACK_FAILS":        10,
-		"KIND_BLOCKED":               11,
-		"KIND_CANNOT_TELL":           12,
-		"KIND_FAILED_TWICE":          13,
-		"KIND_ON_PROBATION":          14,
-		"KIND_WELL_WITHOUT_TRAFFIC":  15,
-		"KIND_FAILS_ALONE":           16,
-		"KIND_WENT_DOWN_TWICE":       17,
-		"KIND_WENT_DOWN_AFTER_BAKE":  1240,
-		"KIND_WENT_DOWN_BEFORE_BAKE": 1241,
-		"KIND_PREPARING":             18,
-		"KIND_LEFT_BEHIND":           19,
-		"KIND_FAILED_AT_AGE":         1080,
-		"KIND_OFFERS_RUN":            1120,
-		"KIND_RUN_DONE":              1121,
-		"KIND_RUN_LOST":              1122,
-		"KIND_KILLED":                620,
-		"KIND_AWAITS_EXIT":           621,
-		"KIND_DRAINING":              622,
-		"KIND_KEEPS_ROLLED_BACK":     640,
-		"KIND_HELD_UP_BY":            820,
-		"KIND_STOPPING":              1040,
-		"KIND_PROCESSOR":             30,
-		"KIND_AGENT_VERSION":         31,
-		"KIND_SUPERVISOR_VERSION":    32,
-		"KIND_CLONED":                600,
+		"KIND_UNSPECIFIED":          0,
+		"KIND_HOLDS":                1,
+		"KIND_SERVES":               2,
+		"KIND_HEALTHY":              3,
+		"KIND_STARTED":              4,
+		"KIND_FAILED":               5,
+		"KIND_GAVE_UP":              6,
+		"KIND_KEEPS_FAILING":        7,
+		"KIND_FAILURES":             8,
+		"KIND_FALLBACK_STARTS":      9,
+		"KIND_FALLBACK_FAILS":       10,
+		"KIND_BLOCKED":              11,
+		"KIND_CANNOT_TELL":          12,
+		"KIND_FAILED_TWICE":         13,
+		"KIND_ON_PROBATION":         14,
+		"KIND_WELL_WITHOUT_TRAFFIC": 15,
+		"KIND_FAILS_ALONE":          16,
+		"KIND_WENT_DOWN_TWICE":      17,
+		"KIND_PREPARING":            18,
+		"KIND_LEFT_BEHIND":          19,
+		"KIND_KILLED":               620,
+		"KIND_AWAITS_EXIT":          621,
+		"KIND_DRAINING":             622,
+		"KIND_KEEPS_ROLLED_BACK":    640,
+		"KIND_PROCESSOR":            30,
+		"KIND_AGENT_VERSION":        31,
+		"KIND_SUPERVISOR_VERSION":   32,
+		"KIND_CLONED":               600,
 	}
 )
 
@@ -842,8 +811,6 @@ type Grant struct {
 	// The Merkle root of the hosts' nonces.
 	Root    []byte        `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Allowed []*Activation `protobuf:"bytes,2,rep,name=allowed,proto3" json:"allowed,omitempty"`
-	// Those of releases with run.once, which need a ticket too. An agent that knows nothing of tickets does not see these.
-	AllowedOnce []*Activation `protobuf:"bytes,1120,rep,name=allowed_once,json=allowedOnce,proto3" json:"allowed_once,omitempty"`
 	// The services for which an activation is held back only because the goal is about to change.
 	Changing []string `protobuf:"bytes,3,rep,name=changing,proto3" json:"changing,omitempty"`
 	// The activations that are held back because a change that is not yet committed takes their release away.
@@ -899,13 +866,6 @@ func (x *Grant) GetRoot() []byte {
 func (x *Grant) GetAllowed() []*Activation {
 	if x != nil {
 		return x.Allowed
-	}
-	return nil
-}
-
-func (x *Grant) GetAllowedOnce() []*Activation {
-	if x != nil {
-		return x.AllowedOnce
 	}
 	return nil
 }
@@ -1206,11 +1166,7 @@ type Challenge struct {
 	// With failed_in and healthy_for_ms: the limit is for the release's first failure, and not its last. An older host gives no valid proof.
 	FirstFailure bool `protobuf:"varint,106,opt,name=first_failure,json=firstFailure,proto3" json:"first_failure,omitempty"`
 	// If set, hosts are to start a spare program of the release beside their own, and to attest that it has got ready.
-	StartAfresh bool `protobuf:"varint,640,opt,name=start_afresh,json=startAfresh,proto3" json:"start_afresh,omitempty"`
-	// With failed_in: the release has failed more than once, and nothing has shown that its fallback fails too.
-	ToBlame bool `protobuf:"varint,760,opt,name=to_blame,json=toBlame,proto3" json:"to_blame,omitempty"`
-	// Hosts are to attest besides their health that their latest requests have gone no worse than their earlier ones. See ignore_latency.
-	AsControl     bool `protobuf:"varint,761,opt,name=as_control,json=asControl,proto3" json:"as_control,omitempty"`
+	StartAfresh   bool `protobuf:"varint,640,opt,name=start_afresh,json=startAfresh,proto3" json:"start_afresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1325,20 +1281,6 @@ func (x *Challenge) GetFirstFailure() bool {
 func (x *Challenge) GetStartAfresh() bool {
 	if x != nil {
 		return x.StartAfresh
-	}
-	return false
-}
-
-func (x *Challenge) GetToBlame() bool {
-	if x != nil {
-		return x.ToBlame
-	}
-	return false
-}
-
-func (x *Challenge) GetAsControl() bool {
-	if x != nil {
-		return x.AsControl
 	}
 	return false
 }
@@ -1481,11 +1423,9 @@ type Greeting struct {
 	// The highest Node.version that the sender has.
 	DirectoryVersion uint64 `protobuf:"varint,1,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// In the first greeting: the member list as the sender last had it from a leader, for controllers that have lost theirs.
-	MemberList *Signed `protobuf:"bytes,2,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
-	// The sender understands FromLeader.catalogue_has_same_hosts.
-	KeepsCatalogueHosts bool `protobuf:"varint,1200,opt,name=keeps_catalogue_hosts,json=keepsCatalogueHosts,proto3" json:"keeps_catalogue_hosts,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	MemberList    *Signed `protobuf:"bytes,2,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
@@ -1532,13 +1472,6 @@ func (x *Greeting) GetMemberList() *Signed {
 	return nil
 }
 
-func (x *Greeting) GetKeepsCatalogueHosts() bool {
-	if x != nil {
-		return x.KeepsCatalogueHosts
-	}
-	return false
-}
-
 // The leader sends one of these at least twice a second, and expects a message back as often. The first on a connection
 // is complete, and later ones hold only what has changed.
 type FromLeader struct {
@@ -1556,16 +1489,10 @@ type FromLeader struct {
 	Grants     []*GrantReply    `protobuf:"bytes,6,rep,name=grants,proto3" json:"grants,omitempty"`
 	Challenges []*Challenge     `protobuf:"bytes,7,rep,name=challenges,proto3" json:"challenges,omitempty"`
 	Statuses   []*ServiceStatus `protobuf:"bytes,8,rep,name=statuses,proto3" json:"statuses,omitempty"`
-	// By service: the racks that have been taken out of a large status. See statuspack.Pack.
-	PackedRacks map[string][]byte `protobuf:"bytes,1201,rep,name=packed_racks,json=packedRacks,proto3" json:"packed_racks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The leader takes partial aggregates.
-	TakesPartialAggregates bool `protobuf:"varint,1200,opt,name=takes_partial_aggregates,json=takesPartialAggregates,proto3" json:"takes_partial_aggregates,omitempty"`
 	// To stores only.
-	Catalogue *Catalogue `protobuf:"bytes,9,opt,name=catalogue,proto3" json:"catalogue,omitempty"`
-	// Its hosts are left out, because they are those of the last one on this connection.
-	CatalogueHasSameHosts bool `protobuf:"varint,1202,opt,name=catalogue_has_same_hosts,json=catalogueHasSameHosts,proto3" json:"catalogue_has_same_hosts,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	Catalogue     *Catalogue `protobuf:"bytes,9,opt,name=catalogue,proto3" json:"catalogue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FromLeader) Reset() {
@@ -1661,32 +1588,11 @@ func (x *FromLeader) GetStatuses() []*ServiceStatus {
 	return nil
 }
 
-func (x *FromLeader) GetPackedRacks() map[string][]byte {
-	if x != nil {
-		return x.PackedRacks
-	}
-	return nil
-}
-
-func (x *FromLeader) GetTakesPartialAggregates() bool {
-	if x != nil {
-		return x.TakesPartialAggregates
-	}
-	return false
-}
-
 func (x *FromLeader) GetCatalogue() *Catalogue {
 	if x != nil {
 		return x.Catalogue
 	}
 	return nil
-}
-
-func (x *FromLeader) GetCatalogueHasSameHosts() bool {
-	if x != nil {
-		return x.CatalogueHasSameHosts
-	}
-	return false
 }
 
 // The sum of a relay's fresh reports. The first on a connection has everything, and later ones what has changed.
@@ -1802,10 +1708,8 @@ type TrafficSum struct {
 	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Region  string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	// The hosts that serve the candidate, and those that serve the stable release meanwhile.
-	Candidate *TrafficArm `protobuf:"bytes,3,opt,name=candidate,proto3" json:"candidate,omitempty"`
-	Control   *TrafficArm `protobuf:"bytes,4,opt,name=control,proto3" json:"control,omitempty"`
-	// Set if hosts with different processors run different programs. There is then a sum for each.
-	Processor     string `protobuf:"bytes,1160,opt,name=processor,proto3" json:"processor,omitempty"`
+	Candidate     *TrafficArm `protobuf:"bytes,3,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	Control       *TrafficArm `protobuf:"bytes,4,opt,name=control,proto3" json:"control,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1866,13 +1770,6 @@ func (x *TrafficSum) GetControl() *TrafficArm {
 		return x.Control
 	}
 	return nil
-}
-
-func (x *TrafficSum) GetProcessor() string {
-	if x != nil {
-		return x.Processor
-	}
-	return ""
 }
 
 type TrafficArm struct {
@@ -1980,10 +1877,7 @@ type Aggregate struct {
 	// Summed over hosts, by build and region.
 	Flows []*Flow `protobuf:"bytes,4,rep,name=flows,proto3" json:"flows,omitempty"`
 	// The epoch of the relay's goal of the service.
-	GoalEpoch uint64 `protobuf:"varint,580,opt,name=goal_epoch,json=goalEpoch,proto3" json:"goal_epoch,omitempty"`
-	// If this is set the aggregate is partial: its facts are about these hosts, and what has been said of others still holds. They
-	// include all that have changed since the service's last whole aggregate, so it makes earlier partial ones needless.
-	OnlyHosts     []byte `protobuf:"bytes,1200,opt,name=only_hosts,json=onlyHosts,proto3,oneof" json:"only_hosts,omitempty"`
+	GoalEpoch     uint64 `protobuf:"varint,580,opt,name=goal_epoch,json=goalEpoch,proto3" json:"goal_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2051,13 +1945,6 @@ func (x *Aggregate) GetGoalEpoch() uint64 {
 		return x.GoalEpoch
 	}
 	return 0
-}
-
-func (x *Aggregate) GetOnlyHosts() []byte {
-	if x != nil {
-		return x.OnlyHosts
-	}
-	return nil
 }
 
 type FactSet struct {
@@ -2429,9 +2316,7 @@ type Inventory struct {
 	// The store's last attempt to keep a build failed, because of its disk or its bucket.
 	Failing bool `protobuf:"varint,4,opt,name=failing,proto3" json:"failing,omitempty"`
 	// The store has yet to list its remote bucket since it started, so it may have builds that it does not name.
-	Incomplete bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
-	// The builds that publishers are uploading to the store.
-	Receiving     []string `protobuf:"bytes,860,rep,name=receiving,proto3" json:"receiving,omitempty"`
+	Incomplete    bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2501,13 +2386,6 @@ func (x *Inventory) GetIncomplete() bool {
 	return false
 }
 
-func (x *Inventory) GetReceiving() []string {
-	if x != nil {
-		return x.Receiving
-	}
-	return nil
-}
-
 var File_link_proto protoreflect.FileDescriptor
 
 const file_link_proto_rawDesc = "" +
@@ -2549,11 +2427,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\x92\a\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xd0\x05\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xac\x06\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xea\x04\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2574,21 +2452,13 @@ const file_link_proto_rawDesc = "" +
 	"\x11KIND_ON_PROBATION\x10\x0e\x12\x1d\n" +
 	"\x19KIND_WELL_WITHOUT_TRAFFIC\x10\x0f\x12\x18\n" +
 	"\x10KIND_FAILS_ALONE\x10\x10\x1a\x02\b\x01\x12\x18\n" +
-	"\x14KIND_WENT_DOWN_TWICE\x10\x11\x12\x1e\n" +
-	"\x19KIND_WENT_DOWN_AFTER_BAKE\x10\xd8\t\x12\x1f\n" +
-	"\x1aKIND_WENT_DOWN_BEFORE_BAKE\x10\xd9\t\x12\x12\n" +
+	"\x14KIND_WENT_DOWN_TWICE\x10\x11\x12\x12\n" +
 	"\x0eKIND_PREPARING\x10\x12\x12\x14\n" +
-	"\x10KIND_LEFT_BEHIND\x10\x13\x12\x17\n" +
-	"\x12KIND_FAILED_AT_AGE\x10\xb8\b\x12\x14\n" +
-	"\x0fKIND_OFFERS_RUN\x10\xe0\b\x12\x12\n" +
-	"\rKIND_RUN_DONE\x10\xe1\b\x12\x12\n" +
-	"\rKIND_RUN_LOST\x10\xe2\b\x12\x10\n" +
+	"\x10KIND_LEFT_BEHIND\x10\x13\x12\x10\n" +
 	"\vKIND_KILLED\x10\xec\x04\x12\x15\n" +
 	"\x10KIND_AWAITS_EXIT\x10\xed\x04\x12\x12\n" +
 	"\rKIND_DRAINING\x10\xee\x04\x12\x1b\n" +
-	"\x16KIND_KEEPS_ROLLED_BACK\x10\x80\x05\x12\x14\n" +
-	"\x0fKIND_HELD_UP_BY\x10\xb4\x06\x12\x12\n" +
-	"\rKIND_STOPPING\x10\x90\b\x12\x12\n" +
+	"\x16KIND_KEEPS_ROLLED_BACK\x10\x80\x05\x12\x12\n" +
 	"\x0eKIND_PROCESSOR\x10\x1e\x12\x16\n" +
 	"\x12KIND_AGENT_VERSION\x10\x1f\x12\x1b\n" +
 	"\x17KIND_SUPERVISOR_VERSION\x10 \x12\x10\n" +
@@ -2606,11 +2476,10 @@ const file_link_proto_rawDesc = "" +
 	"\x05group\x18\x05 \x01(\tR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bextended\x18\x04 \x01(\bR\bextended\x12\x13\n" +
-	"\x04long\x18\x80\x05 \x01(\bR\x04long\"\xca\x03\n" +
+	"\x04long\x18\x80\x05 \x01(\bR\x04long\"\x8c\x03\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x122\n" +
-	"\aallowed\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\aallowed\x12<\n" +
-	"\fallowed_once\x18\xe0\b \x03(\v2\x18.fleetwave.v1.ActivationR\vallowedOnce\x12\x1a\n" +
+	"\aallowed\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\aallowed\x12\x1a\n" +
 	"\bchanging\x18\x03 \x03(\tR\bchanging\x124\n" +
 	"\brevoking\x18\x04 \x03(\v2\x18.fleetwave.v1.ActivationR\brevoking\x12%\n" +
 	"\flast_healthy\x18\x05 \x03(\tB\x02\x18\x01R\vlastHealthy\x12?\n" +
@@ -2630,7 +2499,7 @@ const file_link_proto_rawDesc = "" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"\xb3\x03\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\xf7\x02\n" +
 	"\tChallenge\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -2644,10 +2513,7 @@ const file_link_proto_rawDesc = "" +
 	"\x0eignore_latency\x18h \x01(\bR\rignoreLatency\x12\x14\n" +
 	"\x05dated\x18i \x01(\bR\x05dated\x12#\n" +
 	"\rfirst_failure\x18j \x01(\bR\ffirstFailure\x12\"\n" +
-	"\fstart_afresh\x18\x80\x05 \x01(\bR\vstartAfresh\x12\x1a\n" +
-	"\bto_blame\x18\xf8\x05 \x01(\bR\atoBlame\x12\x1e\n" +
-	"\n" +
-	"as_control\x18\xf9\x05 \x01(\bR\tasControl\"/\n" +
+	"\fstart_afresh\x18\x80\x05 \x01(\bR\vstartAfresh\"/\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"\x84\x02\n" +
@@ -2656,12 +2522,11 @@ const file_link_proto_rawDesc = "" +
 	"\asummary\x18\x02 \x01(\v2\x15.fleetwave.v1.SummaryR\asummary\x12*\n" +
 	"\x04asks\x18\x03 \x01(\v2\x16.fleetwave.v1.AskBatchR\x04asks\x120\n" +
 	"\x06proofs\x18\x04 \x03(\v2\x18.fleetwave.v1.ProofBatchR\x06proofs\x125\n" +
-	"\tinventory\x18\x05 \x01(\v2\x17.fleetwave.v1.InventoryR\tinventory\"\xa3\x01\n" +
+	"\tinventory\x18\x05 \x01(\v2\x17.fleetwave.v1.InventoryR\tinventory\"n\n" +
 	"\bGreeting\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x125\n" +
 	"\vmember_list\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\n" +
-	"memberList\x123\n" +
-	"\x15keeps_catalogue_hosts\x18\xb0\t \x01(\bR\x13keepsCatalogueHosts\"\x84\x06\n" +
+	"memberList\"\x80\x04\n" +
 	"\n" +
 	"FromLeader\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x125\n" +
@@ -2677,14 +2542,8 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"challenges\x18\a \x03(\v2\x17.fleetwave.v1.ChallengeR\n" +
 	"challenges\x127\n" +
-	"\bstatuses\x18\b \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bstatuses\x12M\n" +
-	"\fpacked_racks\x18\xb1\t \x03(\v2).fleetwave.v1.FromLeader.PackedRacksEntryR\vpackedRacks\x129\n" +
-	"\x18takes_partial_aggregates\x18\xb0\t \x01(\bR\x16takesPartialAggregates\x125\n" +
-	"\tcatalogue\x18\t \x01(\v2\x17.fleetwave.v1.CatalogueR\tcatalogue\x128\n" +
-	"\x18catalogue_has_same_hosts\x18\xb2\t \x01(\bR\x15catalogueHasSameHosts\x1a>\n" +
-	"\x10PackedRacksEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\x0f\n" +
+	"\bstatuses\x18\b \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bstatuses\x125\n" +
+	"\tcatalogue\x18\t \x01(\v2\x17.fleetwave.v1.CatalogueR\tcatalogueB\x0f\n" +
 	"\r_absent_hosts\"\xb3\x01\n" +
 	"\aSummary\x12(\n" +
 	"\rpresent_hosts\x18\x01 \x01(\fH\x00R\fpresentHosts\x88\x01\x01\x127\n" +
@@ -2694,14 +2553,13 @@ const file_link_proto_rawDesc = "" +
 	"\atraffic\x18F \x01(\v2\x19.fleetwave.v1.TrafficSumsR\atrafficB\x10\n" +
 	"\x0e_present_hosts\";\n" +
 	"\vTrafficSums\x12,\n" +
-	"\x04sums\x18\x01 \x03(\v2\x18.fleetwave.v1.TrafficSumR\x04sums\"\xc9\x01\n" +
+	"\x04sums\x18\x01 \x03(\v2\x18.fleetwave.v1.TrafficSumR\x04sums\"\xaa\x01\n" +
 	"\n" +
 	"TrafficSum\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x126\n" +
 	"\tcandidate\x18\x03 \x01(\v2\x18.fleetwave.v1.TrafficArmR\tcandidate\x122\n" +
-	"\acontrol\x18\x04 \x01(\v2\x18.fleetwave.v1.TrafficArmR\acontrol\x12\x1d\n" +
-	"\tprocessor\x18\x88\t \x01(\tR\tprocessor\"\xa6\x02\n" +
+	"\acontrol\x18\x04 \x01(\v2\x18.fleetwave.v1.TrafficArmR\acontrol\"\xa6\x02\n" +
 	"\n" +
 	"TrafficArm\x12\x1a\n" +
 	"\brequests\x18\x01 \x01(\x04R\brequests\x12\x16\n" +
@@ -2710,20 +2568,17 @@ const file_link_proto_rawDesc = "" +
 	"\x16hosts_by_failure_score\x18\x04 \x03(\rR\x13hostsByFailureScore\x123\n" +
 	"\x16hosts_by_latency_score\x18\x05 \x03(\rR\x13hostsByLatencyScore\x123\n" +
 	"\x16hosts_by_least_failing\x18\x06 \x03(\rR\x13hostsByLeastFailing\x121\n" +
-	"\x15hosts_by_most_failing\x18\a \x03(\rR\x12hostsByMostFailing\"\xd0\x02\n" +
+	"\x15hosts_by_most_failing\x18\a \x03(\rR\x12hostsByMostFailing\"\x9c\x02\n" +
 	"\tAggregate\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12+\n" +
 	"\x05facts\x18\x02 \x03(\v2\x15.fleetwave.v1.FactSetR\x05facts\x12A\n" +
 	"\btroubles\x18\x03 \x03(\v2%.fleetwave.v1.Aggregate.TroublesEntryR\btroubles\x12(\n" +
 	"\x05flows\x18\x04 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\x12\x1e\n" +
 	"\n" +
-	"goal_epoch\x18\xc4\x04 \x01(\x04R\tgoalEpoch\x12#\n" +
-	"\n" +
-	"only_hosts\x18\xb0\t \x01(\fH\x00R\tonlyHosts\x88\x01\x01\x1a;\n" +
+	"goal_epoch\x18\xc4\x04 \x01(\x04R\tgoalEpoch\x1a;\n" +
 	"\rTroublesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
-	"\v_only_hosts\"G\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"G\n" +
 	"\aFactSet\x12&\n" +
 	"\x04fact\x18\x01 \x01(\v2\x12.fleetwave.v1.FactR\x04fact\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\fR\x05hosts\"P\n" +
@@ -2752,7 +2607,7 @@ const file_link_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12)\n" +
 	"\x05stage\x18\x02 \x01(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\tcontender\x18\x03 \x01(\bR\tcontender\x12\x12\n" +
-	"\x04base\x18\x04 \x01(\bR\x04base\"\xcd\x01\n" +
+	"\x04base\x18\x04 \x01(\bR\x04base\"\xae\x01\n" +
 	"\tInventory\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06builds\x121\n" +
 	"\tforgotten\x18\x02 \x03(\v2\x13.fleetwave.v1.BuildR\tforgotten\x12\x1c\n" +
@@ -2760,8 +2615,7 @@ const file_link_proto_rawDesc = "" +
 	"\afailing\x18\x04 \x01(\bR\afailing\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
-	"incomplete\x12\x1d\n" +
-	"\treceiving\x18\xdc\x06 \x03(\tR\treceivingB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"incompleteB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_link_proto_rawDescOnce sync.Once
@@ -2776,7 +2630,7 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_link_proto_goTypes = []any{
 	(Fact_Kind)(0),          // 0: fleetwave.v1.Fact.Kind
 	(*HostToRelay)(nil),     // 1: fleetwave.v1.HostToRelay
@@ -2809,81 +2663,78 @@ var file_link_proto_goTypes = []any{
 	(*Catalogue)(nil),       // 28: fleetwave.v1.Catalogue
 	(*CatalogueEntry)(nil),  // 29: fleetwave.v1.CatalogueEntry
 	(*Inventory)(nil),       // 30: fleetwave.v1.Inventory
-	nil,                     // 31: fleetwave.v1.FromLeader.PackedRacksEntry
-	nil,                     // 32: fleetwave.v1.Aggregate.TroublesEntry
-	nil,                     // 33: fleetwave.v1.Catalogue.HostsEntry
-	(*RequestCounts)(nil),   // 34: fleetwave.v1.RequestCounts
-	(*Signed)(nil),          // 35: fleetwave.v1.Signed
-	(*Neighbourhood)(nil),   // 36: fleetwave.v1.Neighbourhood
-	(*Flow)(nil),            // 37: fleetwave.v1.Flow
-	(*Node)(nil),            // 38: fleetwave.v1.Node
-	(*ServiceStatus)(nil),   // 39: fleetwave.v1.ServiceStatus
-	(*Stage)(nil),           // 40: fleetwave.v1.Stage
-	(*Build)(nil),           // 41: fleetwave.v1.Build
-	(*Selector)(nil),        // 42: fleetwave.v1.Selector
+	nil,                     // 31: fleetwave.v1.Aggregate.TroublesEntry
+	nil,                     // 32: fleetwave.v1.Catalogue.HostsEntry
+	(*RequestCounts)(nil),   // 33: fleetwave.v1.RequestCounts
+	(*Signed)(nil),          // 34: fleetwave.v1.Signed
+	(*Neighbourhood)(nil),   // 35: fleetwave.v1.Neighbourhood
+	(*Flow)(nil),            // 36: fleetwave.v1.Flow
+	(*Node)(nil),            // 37: fleetwave.v1.Node
+	(*ServiceStatus)(nil),   // 38: fleetwave.v1.ServiceStatus
+	(*Stage)(nil),           // 39: fleetwave.v1.Stage
+	(*Build)(nil),           // 40: fleetwave.v1.Build
+	(*Selector)(nil),        // 41: fleetwave.v1.Selector
 }
 var file_link_proto_depIdxs = []int32{
 	4,  // 0: fleetwave.v1.HostToRelay.report:type_name -> fleetwave.v1.Report
 	7,  // 1: fleetwave.v1.HostToRelay.ask:type_name -> fleetwave.v1.Ask
 	15, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
 	2,  // 3: fleetwave.v1.HostToRelay.traffic:type_name -> fleetwave.v1.HostTraffic
-	34, // 4: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	34, // 5: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
-	35, // 6: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
-	35, // 7: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
-	36, // 8: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
+	33, // 4: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	33, // 5: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
+	34, // 6: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
+	34, // 7: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
+	35, // 8: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
 	13, // 9: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
 	14, // 10: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
 	5,  // 11: fleetwave.v1.Report.services:type_name -> fleetwave.v1.ServiceReport
 	6,  // 12: fleetwave.v1.Report.facts:type_name -> fleetwave.v1.Fact
 	6,  // 13: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
-	37, // 14: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
+	36, // 14: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
 	0,  // 15: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
 	8,  // 16: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
 	8,  // 17: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
 	8,  // 18: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
-	8,  // 19: fleetwave.v1.Grant.allowed_once:type_name -> fleetwave.v1.Activation
-	8,  // 20: fleetwave.v1.Grant.revoking:type_name -> fleetwave.v1.Activation
-	12, // 21: fleetwave.v1.Grant.out_of_turn:type_name -> fleetwave.v1.HostOfService
-	11, // 22: fleetwave.v1.Grant.starts_elsewhere:type_name -> fleetwave.v1.StartsElsewhere
-	10, // 23: fleetwave.v1.Grant.witnesses:type_name -> fleetwave.v1.Witnesses
-	35, // 24: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
-	17, // 25: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
-	19, // 26: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
-	25, // 27: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
-	27, // 28: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
-	30, // 29: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	35, // 30: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
-	35, // 31: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	38, // 32: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	35, // 33: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	35, // 34: fleetwave.v1.FromLeader.dismissals:type_name -> fleetwave.v1.Signed
-	26, // 35: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
-	14, // 36: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	39, // 37: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
-	31, // 38: fleetwave.v1.FromLeader.packed_racks:type_name -> fleetwave.v1.FromLeader.PackedRacksEntry
-	28, // 39: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	23, // 40: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	20, // 41: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
-	21, // 42: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
-	22, // 43: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
-	22, // 44: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
-	24, // 45: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	32, // 46: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	37, // 47: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	6,  // 48: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	8,  // 49: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	35, // 50: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	29, // 51: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	33, // 52: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
-	40, // 53: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	41, // 54: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
-	42, // 55: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	8,  // 19: fleetwave.v1.Grant.revoking:type_name -> fleetwave.v1.Activation
+	12, // 20: fleetwave.v1.Grant.out_of_turn:type_name -> fleetwave.v1.HostOfService
+	11, // 21: fleetwave.v1.Grant.starts_elsewhere:type_name -> fleetwave.v1.StartsElsewhere
+	10, // 22: fleetwave.v1.Grant.witnesses:type_name -> fleetwave.v1.Witnesses
+	34, // 23: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
+	17, // 24: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
+	19, // 25: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
+	25, // 26: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
+	27, // 27: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
+	30, // 28: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
+	34, // 29: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
+	34, // 30: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	37, // 31: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	34, // 32: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	34, // 33: fleetwave.v1.FromLeader.dismissals:type_name -> fleetwave.v1.Signed
+	26, // 34: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
+	14, // 35: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
+	38, // 36: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	28, // 37: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
+	23, // 38: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	20, // 39: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
+	21, // 40: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
+	22, // 41: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
+	22, // 42: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
+	24, // 43: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	31, // 44: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	36, // 45: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	6,  // 46: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	8,  // 47: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	34, // 48: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	29, // 49: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	32, // 50: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
+	39, // 51: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	40, // 52: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
+	41, // 53: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -2896,14 +2747,13 @@ func file_link_proto_init() {
 	file_swarm_proto_init()
 	file_link_proto_msgTypes[17].OneofWrappers = []any{}
 	file_link_proto_msgTypes[18].OneofWrappers = []any{}
-	file_link_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -112,14 +112,6 @@ type Command struct {
 	LastGoal *Goal `protobuf:"bytes,581,opt,name=last_goal,json=lastGoal,proto3" json:"last_goal,omitempty"`
 	// With apply_service: the stores have, or may have, builds of this service that the controllers have forgotten.
 	Forgotten bool `protobuf:"varint,582,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
-	// With a pin that holds hosts: those that serve, or are deferred and may serve, another release than they are assigned.
-	HostsOffGoal []byte `protobuf:"bytes,1340,opt,name=hosts_off_goal,json=hostsOffGoal,proto3" json:"hosts_off_goal,omitempty"`
-	// With let_switch: those of its hosts that are down, if shards keep replicas. They are deferred, in case the old program comes back first.
-	DeferToo []byte `protobuf:"bytes,1042,opt,name=defer_too,json=deferToo,proto3" json:"defer_too,omitempty"`
-	// With succeed and note_lives: how long the service's releases have run.
-	Lives []*Life `protobuf:"bytes,1084,rep,name=lives,proto3" json:"lives,omitempty"`
-	// With set_secret: the id of a version that has the same value. If that is still the newest, the command changes nothing.
-	SameAsSecret string `protobuf:"bytes,1160,opt,name=same_as_secret,json=sameAsSecret,proto3" json:"same_as_secret,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_BeginTerm
@@ -152,7 +144,6 @@ type Command struct {
 	//	*Command_RecoverBuild
 	//	*Command_ObserveCommits
 	//	*Command_FinishCommit
-	//	*Command_FinishAudit
 	//	*Command_PrefetchNext
 	//	*Command_Depart
 	//	*Command_Rebuild
@@ -173,27 +164,13 @@ type Command struct {
 	//	*Command_Steer
 	//	*Command_Notified
 	//	*Command_LiftBar
-	//	*Command_PermitRun
-	//	*Command_Resolve
-	//	*Command_FollowRollback
 	//	*Command_GroupCanaries
 	//	*Command_StartCanaryRound
 	//	*Command_OpenCanaryRound
 	//	*Command_EndCanaryRound
-	//	*Command_Pin
-	//	*Command_Unpin
-	//	*Command_StepPin
-	//	*Command_NoteLives
 	//	*Command_LetSwitch
-	//	*Command_ChangeTurns
-	//	*Command_EndDrains
 	//	*Command_IgnoreHosts
 	//	*Command_Leave
-	//	*Command_UncountLeavers
-	//	*Command_IgnoreSlowHosts
-	//	*Command_HostsAreBack
-	//	*Command_NoteLateFailures
-	//	*Command_Retest
 	//	*Command_Approve
 	//	*Command_EnterStage
 	//	*Command_RegroupStages
@@ -360,34 +337,6 @@ func (x *Command) GetForgotten() bool {
 		return x.Forgotten
 	}
 	return false
-}
-
-func (x *Command) GetHostsOffGoal() []byte {
-	if x != nil {
-		return x.HostsOffGoal
-	}
-	return nil
-}
-
-func (x *Command) GetDeferToo() []byte {
-	if x != nil {
-		return x.DeferToo
-	}
-	return nil
-}
-
-func (x *Command) GetLives() []*Life {
-	if x != nil {
-		return x.Lives
-	}
-	return nil
-}
-
-func (x *Command) GetSameAsSecret() string {
-	if x != nil {
-		return x.SameAsSecret
-	}
-	return ""
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -667,15 +616,6 @@ func (x *Command) GetFinishCommit() *FinishCommitRequest {
 	return nil
 }
 
-func (x *Command) GetFinishAudit() *FinishCommitRequest {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_FinishAudit); ok {
-			return x.FinishAudit
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetPrefetchNext() *Pick {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_PrefetchNext); ok {
@@ -856,33 +796,6 @@ func (x *Command) GetLiftBar() *LiftBarRequest {
 	return nil
 }
 
-func (x *Command) GetPermitRun() *SingleRun {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_PermitRun); ok {
-			return x.PermitRun
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetResolve() *ResolveRequest {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_Resolve); ok {
-			return x.Resolve
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetFollowRollback() *Done {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_FollowRollback); ok {
-			return x.FollowRollback
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetGroupCanaries() *GroupCanaries {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_GroupCanaries); ok {
@@ -919,64 +832,10 @@ func (x *Command) GetEndCanaryRound() *EndCanaryRound {
 	return nil
 }
 
-func (x *Command) GetPin() *PinRequest {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_Pin); ok {
-			return x.Pin
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetUnpin() *UnpinRequest {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_Unpin); ok {
-			return x.Unpin
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetStepPin() *PinStep {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_StepPin); ok {
-			return x.StepPin
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetNoteLives() *Done {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_NoteLives); ok {
-			return x.NoteLives
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetLetSwitch() []byte {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_LetSwitch); ok {
 			return x.LetSwitch
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetChangeTurns() *ChangeTurns {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_ChangeTurns); ok {
-			return x.ChangeTurns
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetEndDrains() []byte {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_EndDrains); ok {
-			return x.EndDrains
 		}
 	}
 	return nil
@@ -995,51 +854,6 @@ func (x *Command) GetLeave() *Node {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Leave); ok {
 			return x.Leave
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetUncountLeavers() []byte {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_UncountLeavers); ok {
-			return x.UncountLeavers
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetIgnoreSlowHosts() []byte {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_IgnoreSlowHosts); ok {
-			return x.IgnoreSlowHosts
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetHostsAreBack() []byte {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_HostsAreBack); ok {
-			return x.HostsAreBack
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetNoteLateFailures() []byte {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_NoteLateFailures); ok {
-			return x.NoteLateFailures
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetRetest() *Retest {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_Retest); ok {
-			return x.Retest
 		}
 	}
 	return nil
@@ -1231,10 +1045,6 @@ type Command_FinishCommit struct {
 	FinishCommit *FinishCommitRequest `protobuf:"bytes,33,opt,name=finish_commit,json=finishCommit,proto3,oneof"`
 }
 
-type Command_FinishAudit struct {
-	FinishAudit *FinishCommitRequest `protobuf:"bytes,950,opt,name=finish_audit,json=finishAudit,proto3,oneof"`
-}
-
 type Command_PrefetchNext struct {
 	PrefetchNext *Pick `protobuf:"bytes,34,opt,name=prefetch_next,json=prefetchNext,proto3,oneof"`
 }
@@ -1317,20 +1127,6 @@ type Command_LiftBar struct {
 	LiftBar *LiftBarRequest `protobuf:"bytes,83,opt,name=lift_bar,json=liftBar,proto3,oneof"`
 }
 
-type Command_PermitRun struct {
-	// Gives the running rollout's one start to a host's ticket.
-	PermitRun *SingleRun `protobuf:"bytes,1120,opt,name=permit_run,json=permitRun,proto3,oneof"`
-}
-
-type Command_Resolve struct {
-	Resolve *ResolveRequest `protobuf:"bytes,1121,opt,name=resolve,proto3,oneof"`
-}
-
-type Command_FollowRollback struct {
-	// Carries out the service's due_rollback.
-	FollowRollback *Done `protobuf:"bytes,1122,opt,name=follow_rollback,json=followRollback,proto3,oneof"`
-}
-
 type Command_GroupCanaries struct {
 	GroupCanaries *GroupCanaries `protobuf:"bytes,100,opt,name=group_canaries,json=groupCanaries,proto3,oneof"`
 }
@@ -1348,34 +1144,9 @@ type Command_EndCanaryRound struct {
 	EndCanaryRound *EndCanaryRound `protobuf:"bytes,103,opt,name=end_canary_round,json=endCanaryRound,proto3,oneof"`
 }
 
-type Command_Pin struct {
-	Pin *PinRequest `protobuf:"bytes,1080,opt,name=pin,proto3,oneof"`
-}
-
-type Command_Unpin struct {
-	Unpin *UnpinRequest `protobuf:"bytes,1081,opt,name=unpin,proto3,oneof"`
-}
-
-type Command_StepPin struct {
-	StepPin *PinStep `protobuf:"bytes,1082,opt,name=step_pin,json=stepPin,proto3,oneof"`
-}
-
-type Command_NoteLives struct {
-	NoteLives *Done `protobuf:"bytes,1083,opt,name=note_lives,json=noteLives,proto3,oneof"`
-}
-
 type Command_LetSwitch struct {
 	// The hosts that need no longer wait for their turn to switch.
 	LetSwitch []byte `protobuf:"bytes,160,opt,name=let_switch,json=letSwitch,proto3,oneof"`
-}
-
-type Command_ChangeTurns struct {
-	ChangeTurns *ChangeTurns `protobuf:"bytes,1040,opt,name=change_turns,json=changeTurns,proto3,oneof"`
-}
-
-type Command_EndDrains struct {
-	// Hosts whose drains have lasted as long as their orders said.
-	EndDrains []byte `protobuf:"bytes,1041,opt,name=end_drains,json=endDrains,proto3,oneof"`
 }
 
 type Command_IgnoreHosts struct {
@@ -1386,31 +1157,6 @@ type Command_IgnoreHosts struct {
 type Command_Leave struct {
 	// A host retires itself. This is its name and its key.
 	Leave *Node `protobuf:"bytes,162,opt,name=leave,proto3,oneof"`
-}
-
-type Command_UncountLeavers struct {
-	// Hosts that have left the fleet, and that the running rollout is to stop counting.
-	UncountLeavers []byte `protobuf:"bytes,820,opt,name=uncount_leavers,json=uncountLeavers,proto3,oneof"`
-}
-
-type Command_IgnoreSlowHosts struct {
-	// All the hosts that the rule ignore_slow now takes out of the running rollout's count.
-	IgnoreSlowHosts []byte `protobuf:"bytes,821,opt,name=ignore_slow_hosts,json=ignoreSlowHosts,proto3,oneof"`
-}
-
-type Command_HostsAreBack struct {
-	// Hosts that were excluded until they are back, and now are.
-	HostsAreBack []byte `protobuf:"bytes,822,opt,name=hosts_are_back,json=hostsAreBack,proto3,oneof"`
-}
-
-type Command_NoteLateFailures struct {
-	// Hosts to add to the running rollout's failed_late_hosts.
-	NoteLateFailures []byte `protobuf:"bytes,823,opt,name=note_late_failures,json=noteLateFailures,proto3,oneof"`
-}
-
-type Command_Retest struct {
-	// What to add to the running rollout's retest.
-	Retest *Retest `protobuf:"bytes,1240,opt,name=retest,proto3,oneof"`
 }
 
 type Command_Approve struct {
@@ -1500,8 +1246,6 @@ func (*Command_ObserveCommits) isCommand_Kind() {}
 
 func (*Command_FinishCommit) isCommand_Kind() {}
 
-func (*Command_FinishAudit) isCommand_Kind() {}
-
 func (*Command_PrefetchNext) isCommand_Kind() {}
 
 func (*Command_Depart) isCommand_Kind() {}
@@ -1542,12 +1286,6 @@ func (*Command_Notified) isCommand_Kind() {}
 
 func (*Command_LiftBar) isCommand_Kind() {}
 
-func (*Command_PermitRun) isCommand_Kind() {}
-
-func (*Command_Resolve) isCommand_Kind() {}
-
-func (*Command_FollowRollback) isCommand_Kind() {}
-
 func (*Command_GroupCanaries) isCommand_Kind() {}
 
 func (*Command_StartCanaryRound) isCommand_Kind() {}
@@ -1556,33 +1294,11 @@ func (*Command_OpenCanaryRound) isCommand_Kind() {}
 
 func (*Command_EndCanaryRound) isCommand_Kind() {}
 
-func (*Command_Pin) isCommand_Kind() {}
-
-func (*Command_Unpin) isCommand_Kind() {}
-
-func (*Command_StepPin) isCommand_Kind() {}
-
-func (*Command_NoteLives) isCommand_Kind() {}
-
 func (*Command_LetSwitch) isCommand_Kind() {}
-
-func (*Command_ChangeTurns) isCommand_Kind() {}
-
-func (*Command_EndDrains) isCommand_Kind() {}
 
 func (*Command_IgnoreHosts) isCommand_Kind() {}
 
 func (*Command_Leave) isCommand_Kind() {}
-
-func (*Command_UncountLeavers) isCommand_Kind() {}
-
-func (*Command_IgnoreSlowHosts) isCommand_Kind() {}
-
-func (*Command_HostsAreBack) isCommand_Kind() {}
-
-func (*Command_NoteLateFailures) isCommand_Kind() {}
-
-func (*Command_Retest) isCommand_Kind() {}
 
 func (*Command_Approve) isCommand_Kind() {}
 
@@ -1833,7 +1549,6 @@ type Token struct {
 	Labels   *Selector `protobuf:"bytes,90,opt,name=labels,proto3" json:"labels,omitempty"`
 	Services []string  `protobuf:"bytes,7,rep,name=services,proto3" json:"services,omitempty"`
 	MayLeave bool      `protobuf:"varint,160,opt,name=may_leave,json=mayLeave,proto3" json:"may_leave,omitempty"`
-	Unmerged bool      `protobuf:"varint,1080,opt,name=unmerged,proto3" json:"unmerged,omitempty"`
 	// The most hosts that it may have in the fleet at a time. Version 0.1.0 set none, and such a token is refused.
 	MaxHosts uint32 `protobuf:"varint,8,opt,name=max_hosts,json=maxHosts,proto3" json:"max_hosts,omitempty"`
 	// Deprecated: Marked as deprecated in log.proto.
@@ -1842,7 +1557,7 @@ type Token struct {
 	Hosts []byte `protobuf:"bytes,10,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// What the names that it has enrolled take in the state.
 	EnrolledBytes uint64 `protobuf:"varint,11,opt,name=enrolled_bytes,json=enrolledBytes,proto3" json:"enrolled_bytes,omitempty"`
-	// For a token of version 0.1.1, which needed no name: the relays or stores that it has enrolled, but for some that have been retired.
+	// For a token of version 0.2.0, which needed no name: the relays or stores that it has enrolled, but for some that have been retired.
 	Servers       []string `protobuf:"bytes,12,rep,name=servers,proto3" json:"servers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1937,13 +1652,6 @@ func (x *Token) GetServices() []string {
 func (x *Token) GetMayLeave() bool {
 	if x != nil {
 		return x.MayLeave
-	}
-	return false
-}
-
-func (x *Token) GetUnmerged() bool {
-	if x != nil {
-		return x.Unmerged
 	}
 	return false
 }
@@ -3292,8 +3000,6 @@ type ServiceRecord struct {
 	EndedIndex uint64 `protobuf:"varint,16,opt,name=ended_index,json=endedIndex,proto3" json:"ended_index,omitempty"`
 	// The epoch of the last goal that came from a rollback, or from hosts' turns to follow one.
 	RollbackEpoch uint64 `protobuf:"varint,317,opt,name=rollback_epoch,json=rollbackEpoch,proto3" json:"rollback_epoch,omitempty"`
-	// The service file has named another branch since the head was seen. That is an order to drop the commits which it lacks.
-	HeadOfOtherBranch bool `protobuf:"varint,930,opt,name=head_of_other_branch,json=headOfOtherBranch,proto3" json:"head_of_other_branch,omitempty"`
 	// The rollouts that have been rolled back, and whose endings wait for a SettleEnding. Nobody has been shown those.
 	ProvisionalEndings []string `protobuf:"bytes,420,rep,name=provisional_endings,json=provisionalEndings,proto3" json:"provisional_endings,omitempty"`
 	// The last change before an ending last gave way to the one at the deadline. No later leader would repeat a bar or a freeze up to there.
@@ -3307,8 +3013,6 @@ type ServiceRecord struct {
 	// The hosts of the running rollout's early waves.
 	WaveHosts []byte   `protobuf:"bytes,7,opt,name=wave_hosts,json=waveHosts,proto3" json:"wave_hosts,omitempty"`
 	Withdrawn []string `protobuf:"bytes,9,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	// The builds whose latest withdrawal only followed an earlier service's rollback. They may have succeeded again since.
-	Blameless []string `protobuf:"bytes,1340,rep,name=blameless,proto3" json:"blameless,omitempty"`
 	// Oldest first.
 	Builds []*Build `protobuf:"bytes,10,rep,name=builds,proto3" json:"builds,omitempty"`
 	Bars   []*Bar   `protobuf:"bytes,11,rep,name=bars,proto3" json:"bars,omitempty"`
@@ -3345,19 +3049,8 @@ type ServiceRecord struct {
 	// The changes to the settings that wait, have been rejected, or could be withdrawn. Oldest first.
 	Changes []*SettingsChange `protobuf:"bytes,41,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The most recent rollbacks that hosts had to follow, oldest first.
-	Recalls []*Recall `protobuf:"bytes,42,rep,name=recalls,proto3" json:"recalls,omitempty"`
-	// The services that name this one in `after`, in order.
-	Followers []string `protobuf:"bytes,1120,rep,name=followers,proto3" json:"followers,omitempty"`
-	// Set from an earlier service's rollback until this one has gone back too.
-	DueRollback *DueRollback `protobuf:"bytes,1121,opt,name=due_rollback,json=dueRollback,proto3" json:"due_rollback,omitempty"`
-	// With run.once: the latest run, and the builds and trees whose runs are done, in the form of old_bars.
-	SingleRun  *SingleRun `protobuf:"bytes,1122,opt,name=single_run,json=singleRun,proto3" json:"single_run,omitempty"`
-	DoneBuilds []byte     `protobuf:"bytes,1123,opt,name=done_builds,json=doneBuilds,proto3" json:"done_builds,omitempty"`
-	// While the latest run stands for those whose record is lost: builds that they may have been of.
-	BuildsOfLostRuns []string `protobuf:"bytes,1124,rep,name=builds_of_lost_runs,json=buildsOfLostRuns,proto3" json:"builds_of_lost_runs,omitempty"`
-	// The newest commit of lost runs that are done. It and the earlier ones have run, whenever builders come to report them again.
-	LostRunsDoneThrough string         `protobuf:"bytes,1341,opt,name=lost_runs_done_through,json=lostRunsDoneThrough,proto3" json:"lost_runs_done_through,omitempty"`
-	CanaryGroups        []*CanaryGroup `protobuf:"bytes,100,rep,name=canary_groups,json=canaryGroups,proto3" json:"canary_groups,omitempty"`
+	Recalls      []*Recall      `protobuf:"bytes,42,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	CanaryGroups []*CanaryGroup `protobuf:"bytes,100,rep,name=canary_groups,json=canaryGroups,proto3" json:"canary_groups,omitempty"`
 	// The most recent canary runs that have ended, oldest first.
 	CanaryRuns   []*CanaryRun   `protobuf:"bytes,101,rep,name=canary_runs,json=canaryRuns,proto3" json:"canary_runs,omitempty"`
 	CanaryRounds []*CanaryRound `protobuf:"bytes,102,rep,name=canary_rounds,json=canaryRounds,proto3" json:"canary_rounds,omitempty"`
@@ -3373,34 +3066,13 @@ type ServiceRecord struct {
 	Stages []*StageRecord `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The sequence of the newest release.
 	LastSequence uint64 `protobuf:"varint,171,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	// The jobs of which only some processors' builds are there, oldest first.
-	PartialJobs []*PartialJob `protobuf:"bytes,1160,rep,name=partial_jobs,json=partialJobs,proto3" json:"partial_jobs,omitempty"`
-	// In order of first_day.
-	Delivery []*DeliverySums `protobuf:"bytes,1161,rep,name=delivery,proto3" json:"delivery,omitempty"`
 	// Absent unless the service has a forge.
 	Forge *ForgeRecord `protobuf:"bytes,250,opt,name=forge,proto3" json:"forge,omitempty"`
 	// Only version 0.1.0 used this.
 	RecipeChangedMs int64 `protobuf:"varint,232,opt,name=recipe_changed_ms,json=recipeChangedMs,proto3" json:"recipe_changed_ms,omitempty"`
 	// Counts the changes to spec. file_changes has the latest, oldest first.
-	FileVersion uint32        `protobuf:"varint,680,opt,name=file_version,json=fileVersion,proto3" json:"file_version,omitempty"`
-	FileChanges []*FileChange `protobuf:"bytes,681,rep,name=file_changes,json=fileChanges,proto3" json:"file_changes,omitempty"`
-	// Oldest first, with the latest that have ended.
-	Pins []*Pin `protobuf:"bytes,1080,rep,name=pins,proto3" json:"pins,omitempty"`
-	// By sequence.
-	Lives []*Life `protobuf:"bytes,1081,rep,name=lives,proto3" json:"lives,omitempty"`
-	// Why builds are no longer incremental, although the source asks for that. A change to the source clears it.
-	AuditFailure string `protobuf:"bytes,951,opt,name=audit_failure,json=auditFailure,proto3" json:"audit_failure,omitempty"`
-	// The sequence of the newest good release that was incremental when an audit failed. No release up to that one passes a gate.
-	UnauditedThrough uint64 `protobuf:"varint,952,opt,name=unaudited_through,json=unauditedThrough,proto3" json:"unaudited_through,omitempty"`
-	// The team's own CI has been seen to build the trees that Fleetwave pushes as branches. These are the latest of those.
-	CiBuildsTrees bool         `protobuf:"varint,760,opt,name=ci_builds_trees,json=ciBuildsTrees,proto3" json:"ci_builds_trees,omitempty"`
-	PushedJobs    []*PushedJob `protobuf:"bytes,761,rep,name=pushed_jobs,json=pushedJobs,proto3" json:"pushed_jobs,omitempty"`
-	// The members that are under an order to drain, and have had their turn. They are to run nothing.
-	DrainedHosts []byte `protobuf:"bytes,1040,opt,name=drained_hosts,json=drainedHosts,proto3" json:"drained_hosts,omitempty"`
-	// The hosts of the goal's deferral.
-	DeferredHosts []byte `protobuf:"bytes,1041,opt,name=deferred_hosts,json=deferredHosts,proto3" json:"deferred_hosts,omitempty"`
-	// The id and the build of what a borrowed host last tried without a failure. The deferral covers that too, unless it is barred.
-	DeferredTrial *Release `protobuf:"bytes,1042,opt,name=deferred_trial,json=deferredTrial,proto3" json:"deferred_trial,omitempty"`
+	FileVersion   uint32        `protobuf:"varint,680,opt,name=file_version,json=fileVersion,proto3" json:"file_version,omitempty"`
+	FileChanges   []*FileChange `protobuf:"bytes,681,rep,name=file_changes,json=fileChanges,proto3" json:"file_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3477,13 +3149,6 @@ func (x *ServiceRecord) GetRollbackEpoch() uint64 {
 	return 0
 }
 
-func (x *ServiceRecord) GetHeadOfOtherBranch() bool {
-	if x != nil {
-		return x.HeadOfOtherBranch
-	}
-	return false
-}
-
 func (x *ServiceRecord) GetProvisionalEndings() []string {
 	if x != nil {
 		return x.ProvisionalEndings
@@ -3536,13 +3201,6 @@ func (x *ServiceRecord) GetWaveHosts() []byte {
 func (x *ServiceRecord) GetWithdrawn() []string {
 	if x != nil {
 		return x.Withdrawn
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetBlameless() []string {
-	if x != nil {
-		return x.Blameless
 	}
 	return nil
 }
@@ -3687,48 +3345,6 @@ func (x *ServiceRecord) GetRecalls() []*Recall {
 	return nil
 }
 
-func (x *ServiceRecord) GetFollowers() []string {
-	if x != nil {
-		return x.Followers
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetDueRollback() *DueRollback {
-	if x != nil {
-		return x.DueRollback
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetSingleRun() *SingleRun {
-	if x != nil {
-		return x.SingleRun
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetDoneBuilds() []byte {
-	if x != nil {
-		return x.DoneBuilds
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetBuildsOfLostRuns() []string {
-	if x != nil {
-		return x.BuildsOfLostRuns
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetLostRunsDoneThrough() string {
-	if x != nil {
-		return x.LostRunsDoneThrough
-	}
-	return ""
-}
-
 func (x *ServiceRecord) GetCanaryGroups() []*CanaryGroup {
 	if x != nil {
 		return x.CanaryGroups
@@ -3792,20 +3408,6 @@ func (x *ServiceRecord) GetLastSequence() uint64 {
 	return 0
 }
 
-func (x *ServiceRecord) GetPartialJobs() []*PartialJob {
-	if x != nil {
-		return x.PartialJobs
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetDelivery() []*DeliverySums {
-	if x != nil {
-		return x.Delivery
-	}
-	return nil
-}
-
 func (x *ServiceRecord) GetForge() *ForgeRecord {
 	if x != nil {
 		return x.Forge
@@ -3830,69 +3432,6 @@ func (x *ServiceRecord) GetFileVersion() uint32 {
 func (x *ServiceRecord) GetFileChanges() []*FileChange {
 	if x != nil {
 		return x.FileChanges
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetPins() []*Pin {
-	if x != nil {
-		return x.Pins
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetLives() []*Life {
-	if x != nil {
-		return x.Lives
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetAuditFailure() string {
-	if x != nil {
-		return x.AuditFailure
-	}
-	return ""
-}
-
-func (x *ServiceRecord) GetUnauditedThrough() uint64 {
-	if x != nil {
-		return x.UnauditedThrough
-	}
-	return 0
-}
-
-func (x *ServiceRecord) GetCiBuildsTrees() bool {
-	if x != nil {
-		return x.CiBuildsTrees
-	}
-	return false
-}
-
-func (x *ServiceRecord) GetPushedJobs() []*PushedJob {
-	if x != nil {
-		return x.PushedJobs
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetDrainedHosts() []byte {
-	if x != nil {
-		return x.DrainedHosts
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetDeferredHosts() []byte {
-	if x != nil {
-		return x.DeferredHosts
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetDeferredTrial() *Release {
-	if x != nil {
-		return x.DeferredTrial
 	}
 	return nil
 }
@@ -3969,332 +3508,6 @@ func (x *Loss) GetFromBackup() bool {
 	return false
 }
 
-// What has been built so far of a job that has a part for each of source.processors.
-type PartialJob struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in FinishCommitRequest, but with no processor in the job.
-	Commit  string `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
-	Job     string `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Began   *Stamp `protobuf:"bytes,4,opt,name=began,proto3" json:"began,omitempty"`
-	// The builds that have been registered, and the reports of the parts that are done.
-	Storing       []*Variant             `protobuf:"bytes,5,rep,name=storing,proto3" json:"storing,omitempty"`
-	Reports       []*FinishCommitRequest `protobuf:"bytes,6,rep,name=reports,proto3" json:"reports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PartialJob) Reset() {
-	*x = PartialJob{}
-	mi := &file_log_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PartialJob) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PartialJob) ProtoMessage() {}
-
-func (x *PartialJob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PartialJob.ProtoReflect.Descriptor instead.
-func (*PartialJob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *PartialJob) GetCommit() string {
-	if x != nil {
-		return x.Commit
-	}
-	return ""
-}
-
-func (x *PartialJob) GetJob() string {
-	if x != nil {
-		return x.Job
-	}
-	return ""
-}
-
-func (x *PartialJob) GetAttempt() uint32 {
-	if x != nil {
-		return x.Attempt
-	}
-	return 0
-}
-
-func (x *PartialJob) GetBegan() *Stamp {
-	if x != nil {
-		return x.Began
-	}
-	return nil
-}
-
-func (x *PartialJob) GetStoring() []*Variant {
-	if x != nil {
-		return x.Storing
-	}
-	return nil
-}
-
-func (x *PartialJob) GetReports() []*FinishCommitRequest {
-	if x != nil {
-		return x.Reports
-	}
-	return nil
-}
-
-// What one service delivered on one day, or on several days of one month. The counts are as in DeliveryFigures.
-type DeliverySums struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In days since 1970, in UTC.
-	FirstDay      uint32     `protobuf:"varint,1,opt,name=first_day,json=firstDay,proto3" json:"first_day,omitempty"`
-	LastDay       uint32     `protobuf:"varint,2,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
-	Deployments   uint32     `protobuf:"varint,3,opt,name=deployments,proto3" json:"deployments,omitempty"`
-	RolledBack    uint32     `protobuf:"varint,4,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
-	Withdrawn     uint32     `protobuf:"varint,5,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	Inconclusive  uint32     `protobuf:"varint,6,opt,name=inconclusive,proto3" json:"inconclusive,omitempty"`
-	LeadTime      *Histogram `protobuf:"bytes,7,opt,name=lead_time,json=leadTime,proto3" json:"lead_time,omitempty"`
-	TimeToRestore *Histogram `protobuf:"bytes,8,opt,name=time_to_restore,json=timeToRestore,proto3" json:"time_to_restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeliverySums) Reset() {
-	*x = DeliverySums{}
-	mi := &file_log_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeliverySums) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeliverySums) ProtoMessage() {}
-
-func (x *DeliverySums) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeliverySums.ProtoReflect.Descriptor instead.
-func (*DeliverySums) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *DeliverySums) GetFirstDay() uint32 {
-	if x != nil {
-		return x.FirstDay
-	}
-	return 0
-}
-
-func (x *DeliverySums) GetLastDay() uint32 {
-	if x != nil {
-		return x.LastDay
-	}
-	return 0
-}
-
-func (x *DeliverySums) GetDeployments() uint32 {
-	if x != nil {
-		return x.Deployments
-	}
-	return 0
-}
-
-func (x *DeliverySums) GetRolledBack() uint32 {
-	if x != nil {
-		return x.RolledBack
-	}
-	return 0
-}
-
-func (x *DeliverySums) GetWithdrawn() uint32 {
-	if x != nil {
-		return x.Withdrawn
-	}
-	return 0
-}
-
-func (x *DeliverySums) GetInconclusive() uint32 {
-	if x != nil {
-		return x.Inconclusive
-	}
-	return 0
-}
-
-func (x *DeliverySums) GetLeadTime() *Histogram {
-	if x != nil {
-		return x.LeadTime
-	}
-	return nil
-}
-
-func (x *DeliverySums) GetTimeToRestore() *Histogram {
-	if x != nil {
-		return x.TimeToRestore
-	}
-	return nil
-}
-
-// Durations, in the buckets that package delivery defines.
-type Histogram struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstBucket   uint32                 `protobuf:"varint,1,opt,name=first_bucket,json=firstBucket,proto3" json:"first_bucket,omitempty"`
-	Counts        []uint32               `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
-	SumMs         int64                  `protobuf:"varint,3,opt,name=sum_ms,json=sumMs,proto3" json:"sum_ms,omitempty"`
-	MaxMs         int64                  `protobuf:"varint,4,opt,name=max_ms,json=maxMs,proto3" json:"max_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Histogram) Reset() {
-	*x = Histogram{}
-	mi := &file_log_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Histogram) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Histogram) ProtoMessage() {}
-
-func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
-func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *Histogram) GetFirstBucket() uint32 {
-	if x != nil {
-		return x.FirstBucket
-	}
-	return 0
-}
-
-func (x *Histogram) GetCounts() []uint32 {
-	if x != nil {
-		return x.Counts
-	}
-	return nil
-}
-
-func (x *Histogram) GetSumMs() int64 {
-	if x != nil {
-		return x.SumMs
-	}
-	return 0
-}
-
-func (x *Histogram) GetMaxMs() int64 {
-	if x != nil {
-		return x.MaxMs
-	}
-	return 0
-}
-
-type DueRollback struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	EarlierService string                 `protobuf:"bytes,1,opt,name=earlier_service,json=earlierService,proto3" json:"earlier_service,omitempty"`
-	By             string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
-	Reason         string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	Decided        *Stamp                 `protobuf:"bytes,4,opt,name=decided,proto3" json:"decided,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *DueRollback) Reset() {
-	*x = DueRollback{}
-	mi := &file_log_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DueRollback) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DueRollback) ProtoMessage() {}
-
-func (x *DueRollback) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DueRollback.ProtoReflect.Descriptor instead.
-func (*DueRollback) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *DueRollback) GetEarlierService() string {
-	if x != nil {
-		return x.EarlierService
-	}
-	return ""
-}
-
-func (x *DueRollback) GetBy() string {
-	if x != nil {
-		return x.By
-	}
-	return ""
-}
-
-func (x *DueRollback) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
-func (x *DueRollback) GetDecided() *Stamp {
-	if x != nil {
-		return x.Decided
-	}
-	return nil
-}
-
 type AgedRelease struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Release *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
@@ -4306,7 +3519,7 @@ type AgedRelease struct {
 
 func (x *AgedRelease) Reset() {
 	*x = AgedRelease{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4318,7 +3531,7 @@ func (x *AgedRelease) String() string {
 func (*AgedRelease) ProtoMessage() {}
 
 func (x *AgedRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +3544,7 @@ func (x *AgedRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgedRelease.ProtoReflect.Descriptor instead.
 func (*AgedRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AgedRelease) GetRelease() *Release {
@@ -4364,7 +3577,7 @@ type ForgeRecord struct {
 
 func (x *ForgeRecord) Reset() {
 	*x = ForgeRecord{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4376,7 +3589,7 @@ func (x *ForgeRecord) String() string {
 func (*ForgeRecord) ProtoMessage() {}
 
 func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4389,7 +3602,7 @@ func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeRecord.ProtoReflect.Descriptor instead.
 func (*ForgeRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ForgeRecord) GetSinceIndex() uint64 {
@@ -4436,7 +3649,7 @@ type ForgeReport struct {
 
 func (x *ForgeReport) Reset() {
 	*x = ForgeReport{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4448,7 +3661,7 @@ func (x *ForgeReport) String() string {
 func (*ForgeReport) ProtoMessage() {}
 
 func (x *ForgeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4461,7 +3674,7 @@ func (x *ForgeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeReport.ProtoReflect.Descriptor instead.
 func (*ForgeReport) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ForgeReport) GetSinceIndex() uint64 {
@@ -4512,7 +3725,7 @@ type StageRecord struct {
 
 func (x *StageRecord) Reset() {
 	*x = StageRecord{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4524,7 +3737,7 @@ func (x *StageRecord) String() string {
 func (*StageRecord) ProtoMessage() {}
 
 func (x *StageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4537,7 +3750,7 @@ func (x *StageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRecord.ProtoReflect.Descriptor instead.
 func (*StageRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StageRecord) GetHosts() []byte {
@@ -4607,7 +3820,7 @@ type WaitingRelease struct {
 
 func (x *WaitingRelease) Reset() {
 	*x = WaitingRelease{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4619,7 +3832,7 @@ func (x *WaitingRelease) String() string {
 func (*WaitingRelease) ProtoMessage() {}
 
 func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4632,7 +3845,7 @@ func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRelease.ProtoReflect.Descriptor instead.
 func (*WaitingRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WaitingRelease) GetRelease() *Release {
@@ -4688,7 +3901,7 @@ type EnterStage struct {
 
 func (x *EnterStage) Reset() {
 	*x = EnterStage{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4700,7 +3913,7 @@ func (x *EnterStage) String() string {
 func (*EnterStage) ProtoMessage() {}
 
 func (x *EnterStage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4713,7 +3926,7 @@ func (x *EnterStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterStage.ProtoReflect.Descriptor instead.
 func (*EnterStage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EnterStage) GetStage() uint32 {
@@ -4746,7 +3959,7 @@ type Turns struct {
 
 func (x *Turns) Reset() {
 	*x = Turns{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4758,7 +3971,7 @@ func (x *Turns) String() string {
 func (*Turns) ProtoMessage() {}
 
 func (x *Turns) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4771,7 +3984,7 @@ func (x *Turns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turns.ProtoReflect.Descriptor instead.
 func (*Turns) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Turns) GetWaiting() []byte {
@@ -4809,75 +4022,6 @@ func (x *Turns) GetEndsFleetMs() int64 {
 	return 0
 }
 
-// Gives and takes back the turns that are no part of a wave or a rollback. Each field is a set of hosts.
-type ChangeTurns struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Defer         []byte                 `protobuf:"bytes,1,opt,name=defer,proto3" json:"defer,omitempty"`
-	Resume        []byte                 `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"`
-	Drain         []byte                 `protobuf:"bytes,3,opt,name=drain,proto3" json:"drain,omitempty"`
-	Undrain       []byte                 `protobuf:"bytes,4,opt,name=undrain,proto3" json:"undrain,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChangeTurns) Reset() {
-	*x = ChangeTurns{}
-	mi := &file_log_proto_msgTypes[34]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChangeTurns) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChangeTurns) ProtoMessage() {}
-
-func (x *ChangeTurns) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChangeTurns.ProtoReflect.Descriptor instead.
-func (*ChangeTurns) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
-}
-
-func (x *ChangeTurns) GetDefer() []byte {
-	if x != nil {
-		return x.Defer
-	}
-	return nil
-}
-
-func (x *ChangeTurns) GetResume() []byte {
-	if x != nil {
-		return x.Resume
-	}
-	return nil
-}
-
-func (x *ChangeTurns) GetDrain() []byte {
-	if x != nil {
-		return x.Drain
-	}
-	return nil
-}
-
-func (x *ChangeTurns) GetUndrain() []byte {
-	if x != nil {
-		return x.Undrain
-	}
-	return nil
-}
-
 // A release that has been taken away from hosts, by a rollback or a withdrawal.
 type Recall struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -4897,7 +4041,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4909,7 +4053,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4922,7 +4066,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Recall) GetRollout() string {
@@ -4985,7 +4129,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4997,7 +4141,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5010,7 +4154,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Notice) GetId() string {
@@ -5079,23 +4223,19 @@ type Bar struct {
 	// A digest of the settings under which the build was rejected, and the position of the stage.
 	Settings string `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
 	Stage    uint32 `protobuf:"varint,11,opt,name=stage,proto3" json:"stage,omitempty"`
-	// The commit whose trial the build has lost, if that is why it is barred.
+	// Deprecated: Marked as deprecated in log.proto.
 	Convicted string `protobuf:"bytes,100,opt,name=convicted,proto3" json:"convicted,omitempty"`
-	// The hosts on which that commit has lost.
+	// Deprecated: Marked as deprecated in log.proto.
 	ProvedBy []string `protobuf:"bytes,101,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
 	// The build was not rejected itself, but came after one that was.
-	Inherited bool `protobuf:"varint,171,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	// Set if the build is a bundle.
-	Variants []*Variant `protobuf:"bytes,1160,rep,name=variants,proto3" json:"variants,omitempty"`
-	// Set if the build is barred only as a variant of this one, or for having a variant of it.
-	SharesWith    string `protobuf:"bytes,1161,opt,name=shares_with,json=sharesWith,proto3" json:"shares_with,omitempty"`
+	Inherited     bool `protobuf:"varint,171,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5107,7 +4247,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5120,7 +4260,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Bar) GetBuild() string {
@@ -5165,6 +4305,7 @@ func (x *Bar) GetStage() uint32 {
 	return 0
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *Bar) GetConvicted() string {
 	if x != nil {
 		return x.Convicted
@@ -5172,6 +4313,7 @@ func (x *Bar) GetConvicted() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *Bar) GetProvedBy() []string {
 	if x != nil {
 		return x.ProvedBy
@@ -5184,20 +4326,6 @@ func (x *Bar) GetInherited() bool {
 		return x.Inherited
 	}
 	return false
-}
-
-func (x *Bar) GetVariants() []*Variant {
-	if x != nil {
-		return x.Variants
-	}
-	return nil
-}
-
-func (x *Bar) GetSharesWith() string {
-	if x != nil {
-		return x.SharesWith
-	}
-	return ""
 }
 
 type OrderReceipt struct {
@@ -5218,7 +4346,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5230,7 +4358,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5243,7 +4371,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -5319,7 +4447,7 @@ type KeyRecords struct {
 
 func (x *KeyRecords) Reset() {
 	*x = KeyRecords{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5331,7 +4459,7 @@ func (x *KeyRecords) String() string {
 func (*KeyRecords) ProtoMessage() {}
 
 func (x *KeyRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5344,7 +4472,7 @@ func (x *KeyRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecords.ProtoReflect.Descriptor instead.
 func (*KeyRecords) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeyRecords) GetLastSerial() uint64 {
@@ -5392,7 +4520,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5404,7 +4532,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5417,7 +4545,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FileChange) GetKey() uint32 {
@@ -5459,7 +4587,7 @@ type BeginRound struct {
 
 func (x *BeginRound) Reset() {
 	*x = BeginRound{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5471,7 +4599,7 @@ func (x *BeginRound) String() string {
 func (*BeginRound) ProtoMessage() {}
 
 func (x *BeginRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5484,7 +4612,7 @@ func (x *BeginRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRound.ProtoReflect.Descriptor instead.
 func (*BeginRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BeginRound) GetCommit() string {
@@ -5501,69 +4629,6 @@ func (x *BeginRound) GetCoin() uint64 {
 	return 0
 }
 
-// A builder's job whose trees have been pushed as branches, for a team's own CI to build.
-type PushedJob struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// What the builder has reported, and the results that CI has added.
-	Report *FinishCommitRequest `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
-	At     *Stamp               `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
-	// The pushed commits whose results are still missing.
-	Awaited       []string `protobuf:"bytes,3,rep,name=awaited,proto3" json:"awaited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PushedJob) Reset() {
-	*x = PushedJob{}
-	mi := &file_log_proto_msgTypes[42]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PushedJob) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PushedJob) ProtoMessage() {}
-
-func (x *PushedJob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PushedJob.ProtoReflect.Descriptor instead.
-func (*PushedJob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
-}
-
-func (x *PushedJob) GetReport() *FinishCommitRequest {
-	if x != nil {
-		return x.Report
-	}
-	return nil
-}
-
-func (x *PushedJob) GetAt() *Stamp {
-	if x != nil {
-		return x.At
-	}
-	return nil
-}
-
-func (x *PushedJob) GetAwaited() []string {
-	if x != nil {
-		return x.Awaited
-	}
-	return nil
-}
-
 type StartCanaryRound_Side struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the stable release.
@@ -5578,7 +4643,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5590,7 +4655,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5650,7 +4715,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5662,7 +4727,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5742,7 +4807,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5754,7 +4819,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5809,8 +4874,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\n" +
-	"pins.proto\"\xb4)\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x86\"\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -5830,12 +4894,7 @@ const file_log_proto_rawDesc = "" +
 	"\x13keep_others_changes\x18\xa8\x05 \x01(\bR\x11keepOthersChanges\x12,\n" +
 	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x01R\rifFileVersion\x88\x01\x01\x120\n" +
 	"\tlast_goal\x18\xc5\x04 \x01(\v2\x12.fleetwave.v1.GoalR\blastGoal\x12\x1d\n" +
-	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x12%\n" +
-	"\x0ehosts_off_goal\x18\xbc\n" +
-	" \x01(\fR\fhostsOffGoal\x12\x1c\n" +
-	"\tdefer_too\x18\x92\b \x01(\fR\bdeferToo\x12)\n" +
-	"\x05lives\x18\xbc\b \x03(\v2\x12.fleetwave.v1.LifeR\x05lives\x12%\n" +
-	"\x0esame_as_secret\x18\x88\t \x01(\tR\fsameAsSecret\x128\n" +
+	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
 	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x12G\n" +
@@ -5873,8 +4932,7 @@ const file_log_proto_rawDesc = "" +
 	"\fbuild_stored\x18\x1f \x01(\v2\x19.fleetwave.v1.BuildStoredH\x00R\vbuildStored\x12:\n" +
 	"\rrecover_build\x18% \x01(\v2\x13.fleetwave.v1.BuildH\x00R\frecoverBuild\x12N\n" +
 	"\x0fobserve_commits\x18  \x01(\v2#.fleetwave.v1.ObserveCommitsRequestH\x00R\x0eobserveCommits\x12H\n" +
-	"\rfinish_commit\x18! \x01(\v2!.fleetwave.v1.FinishCommitRequestH\x00R\ffinishCommit\x12G\n" +
-	"\ffinish_audit\x18\xb6\a \x01(\v2!.fleetwave.v1.FinishCommitRequestH\x00R\vfinishAudit\x129\n" +
+	"\rfinish_commit\x18! \x01(\v2!.fleetwave.v1.FinishCommitRequestH\x00R\ffinishCommit\x129\n" +
 	"\rprefetch_next\x18\" \x01(\v2\x12.fleetwave.v1.PickH\x00R\fprefetchNext\x12,\n" +
 	"\x06depart\x18# \x01(\v2\x12.fleetwave.v1.PickH\x00R\x06depart\x128\n" +
 	"\arebuild\x18$ \x01(\v2\x1c.fleetwave.v1.RebuildRequestH\x00R\arebuild\x12=\n" +
@@ -5898,32 +4956,15 @@ const file_log_proto_rawDesc = "" +
 	"\brollback\x18- \x01(\v2\x1d.fleetwave.v1.RollbackRequestH\x00R\brollback\x122\n" +
 	"\x05steer\x18. \x01(\v2\x1a.fleetwave.v1.SteerRequestH\x00R\x05steer\x12\x1c\n" +
 	"\bnotified\x18/ \x01(\tH\x00R\bnotified\x129\n" +
-	"\blift_bar\x18S \x01(\v2\x1c.fleetwave.v1.LiftBarRequestH\x00R\aliftBar\x129\n" +
-	"\n" +
-	"permit_run\x18\xe0\b \x01(\v2\x17.fleetwave.v1.SingleRunH\x00R\tpermitRun\x129\n" +
-	"\aresolve\x18\xe1\b \x01(\v2\x1c.fleetwave.v1.ResolveRequestH\x00R\aresolve\x12>\n" +
-	"\x0ffollow_rollback\x18\xe2\b \x01(\v2\x12.fleetwave.v1.DoneH\x00R\x0efollowRollback\x12D\n" +
+	"\blift_bar\x18S \x01(\v2\x1c.fleetwave.v1.LiftBarRequestH\x00R\aliftBar\x12D\n" +
 	"\x0egroup_canaries\x18d \x01(\v2\x1b.fleetwave.v1.GroupCanariesH\x00R\rgroupCanaries\x12N\n" +
 	"\x12start_canary_round\x18e \x01(\v2\x1e.fleetwave.v1.StartCanaryRoundH\x00R\x10startCanaryRound\x12,\n" +
 	"\x11open_canary_round\x18f \x01(\tH\x00R\x0fopenCanaryRound\x12H\n" +
-	"\x10end_canary_round\x18g \x01(\v2\x1c.fleetwave.v1.EndCanaryRoundH\x00R\x0eendCanaryRound\x12-\n" +
-	"\x03pin\x18\xb8\b \x01(\v2\x18.fleetwave.v1.PinRequestH\x00R\x03pin\x123\n" +
-	"\x05unpin\x18\xb9\b \x01(\v2\x1a.fleetwave.v1.UnpinRequestH\x00R\x05unpin\x123\n" +
-	"\bstep_pin\x18\xba\b \x01(\v2\x15.fleetwave.v1.PinStepH\x00R\astepPin\x124\n" +
+	"\x10end_canary_round\x18g \x01(\v2\x1c.fleetwave.v1.EndCanaryRoundH\x00R\x0eendCanaryRound\x12 \n" +
 	"\n" +
-	"note_lives\x18\xbb\b \x01(\v2\x12.fleetwave.v1.DoneH\x00R\tnoteLives\x12 \n" +
-	"\n" +
-	"let_switch\x18\xa0\x01 \x01(\fH\x00R\tletSwitch\x12?\n" +
-	"\fchange_turns\x18\x90\b \x01(\v2\x19.fleetwave.v1.ChangeTurnsH\x00R\vchangeTurns\x12 \n" +
-	"\n" +
-	"end_drains\x18\x91\b \x01(\fH\x00R\tendDrains\x12$\n" +
+	"let_switch\x18\xa0\x01 \x01(\fH\x00R\tletSwitch\x12$\n" +
 	"\fignore_hosts\x18\xa1\x01 \x01(\fH\x00R\vignoreHosts\x12+\n" +
-	"\x05leave\x18\xa2\x01 \x01(\v2\x12.fleetwave.v1.NodeH\x00R\x05leave\x12*\n" +
-	"\x0funcount_leavers\x18\xb4\x06 \x01(\fH\x00R\x0euncountLeavers\x12-\n" +
-	"\x11ignore_slow_hosts\x18\xb5\x06 \x01(\fH\x00R\x0fignoreSlowHosts\x12'\n" +
-	"\x0ehosts_are_back\x18\xb6\x06 \x01(\fH\x00R\fhostsAreBack\x12/\n" +
-	"\x12note_late_failures\x18\xb7\x06 \x01(\fH\x00R\x10noteLateFailures\x12/\n" +
-	"\x06retest\x18\xd8\t \x01(\v2\x14.fleetwave.v1.RetestH\x00R\x06retest\x129\n" +
+	"\x05leave\x18\xa2\x01 \x01(\v2\x12.fleetwave.v1.NodeH\x00R\x05leave\x129\n" +
 	"\aapprove\x18\xaa\x01 \x01(\v2\x1c.fleetwave.v1.ApproveRequestH\x00R\aapprove\x12<\n" +
 	"\venter_stage\x18\xab\x01 \x01(\v2\x18.fleetwave.v1.EnterStageH\x00R\n" +
 	"enterStage\x12<\n" +
@@ -5958,7 +4999,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12&\n" +
 	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x1c\n" +
-	"\abounded\x18\x03 \x01(\bB\x02\x18\x01R\abounded\"\xdf\x03\n" +
+	"\abounded\x18\x03 \x01(\bB\x02\x18\x01R\abounded\"\xc2\x03\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x12\n" +
@@ -5969,7 +5010,6 @@ const file_log_proto_rawDesc = "" +
 	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\x12\x1a\n" +
 	"\bservices\x18\a \x03(\tR\bservices\x12\x1c\n" +
 	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\x12\x1b\n" +
-	"\bunmerged\x18\xb8\b \x01(\bR\bunmerged\x12\x1b\n" +
 	"\tmax_hosts\x18\b \x01(\rR\bmaxHosts\x12,\n" +
 	"\x10founding_is_free\x18\t \x01(\bB\x02\x18\x01R\x0efoundingIsFree\x12\x14\n" +
 	"\x05hosts\x18\n" +
@@ -6114,7 +5154,7 @@ const file_log_proto_rawDesc = "" +
 	"keyRecords\x12'\n" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
-	"fromBackup\"\xe7\x17\n" +
+	"fromBackup\"\xe0\x10\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -6123,7 +5163,6 @@ const file_log_proto_rawDesc = "" +
 	"\vended_index\x18\x10 \x01(\x04R\n" +
 	"endedIndex\x12&\n" +
 	"\x0erollback_epoch\x18\xbd\x02 \x01(\x04R\rrollbackEpoch\x120\n" +
-	"\x14head_of_other_branch\x18\xa2\a \x01(\bR\x11headOfOtherBranch\x120\n" +
 	"\x13provisional_endings\x18\xa4\x03 \x03(\tR\x12provisionalEndings\x12%\n" +
 	"\x0egave_way_index\x18\xa5\x03 \x01(\x04R\fgaveWayIndex\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12%\n" +
@@ -6132,9 +5171,7 @@ const file_log_proto_rawDesc = "" +
 	"\x12policy_with_logins\x18\x12 \x01(\v2\x14.fleetwave.v1.PolicyR\x10policyWithLogins\x12\x1d\n" +
 	"\n" +
 	"wave_hosts\x18\a \x01(\fR\twaveHosts\x12\x1c\n" +
-	"\twithdrawn\x18\t \x03(\tR\twithdrawn\x12\x1d\n" +
-	"\tblameless\x18\xbc\n" +
-	" \x03(\tR\tblameless\x12+\n" +
+	"\twithdrawn\x18\t \x03(\tR\twithdrawn\x12+\n" +
 	"\x06builds\x18\n" +
 	" \x03(\v2\x13.fleetwave.v1.BuildR\x06builds\x12%\n" +
 	"\x04bars\x18\v \x03(\v2\x11.fleetwave.v1.BarR\x04bars\x12\x1a\n" +
@@ -6157,16 +5194,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\x12+\n" +
 	"\x11settings_revision\x18( \x01(\rR\x10settingsRevision\x126\n" +
 	"\achanges\x18) \x03(\v2\x1c.fleetwave.v1.SettingsChangeR\achanges\x12.\n" +
-	"\arecalls\x18* \x03(\v2\x14.fleetwave.v1.RecallR\arecalls\x12\x1d\n" +
-	"\tfollowers\x18\xe0\b \x03(\tR\tfollowers\x12=\n" +
-	"\fdue_rollback\x18\xe1\b \x01(\v2\x19.fleetwave.v1.DueRollbackR\vdueRollback\x127\n" +
-	"\n" +
-	"single_run\x18\xe2\b \x01(\v2\x17.fleetwave.v1.SingleRunR\tsingleRun\x12 \n" +
-	"\vdone_builds\x18\xe3\b \x01(\fR\n" +
-	"doneBuilds\x12.\n" +
-	"\x13builds_of_lost_runs\x18\xe4\b \x03(\tR\x10buildsOfLostRuns\x124\n" +
-	"\x16lost_runs_done_through\x18\xbd\n" +
-	" \x01(\tR\x13lostRunsDoneThrough\x12>\n" +
+	"\arecalls\x18* \x03(\v2\x14.fleetwave.v1.RecallR\arecalls\x12>\n" +
 	"\rcanary_groups\x18d \x03(\v2\x19.fleetwave.v1.CanaryGroupR\fcanaryGroups\x128\n" +
 	"\vcanary_runs\x18e \x03(\v2\x17.fleetwave.v1.CanaryRunR\n" +
 	"canaryRuns\x12>\n" +
@@ -6176,61 +5204,21 @@ const file_log_proto_rawDesc = "" +
 	"\x05turns\x18\xa0\x01 \x01(\v2\x13.fleetwave.v1.TurnsR\x05turns\x12$\n" +
 	"\rignored_hosts\x18\xa1\x01 \x01(\fR\fignoredHosts\x122\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageRecordR\x06stages\x12$\n" +
-	"\rlast_sequence\x18\xab\x01 \x01(\x04R\flastSequence\x12<\n" +
-	"\fpartial_jobs\x18\x88\t \x03(\v2\x18.fleetwave.v1.PartialJobR\vpartialJobs\x127\n" +
-	"\bdelivery\x18\x89\t \x03(\v2\x1a.fleetwave.v1.DeliverySumsR\bdelivery\x120\n" +
+	"\rlast_sequence\x18\xab\x01 \x01(\x04R\flastSequence\x120\n" +
 	"\x05forge\x18\xfa\x01 \x01(\v2\x19.fleetwave.v1.ForgeRecordR\x05forge\x12+\n" +
 	"\x11recipe_changed_ms\x18\xe8\x01 \x01(\x03R\x0frecipeChangedMs\x12\"\n" +
 	"\ffile_version\x18\xa8\x05 \x01(\rR\vfileVersion\x12<\n" +
-	"\ffile_changes\x18\xa9\x05 \x03(\v2\x18.fleetwave.v1.FileChangeR\vfileChanges\x12&\n" +
-	"\x04pins\x18\xb8\b \x03(\v2\x11.fleetwave.v1.PinR\x04pins\x12)\n" +
-	"\x05lives\x18\xb9\b \x03(\v2\x12.fleetwave.v1.LifeR\x05lives\x12$\n" +
-	"\raudit_failure\x18\xb7\a \x01(\tR\fauditFailure\x12,\n" +
-	"\x11unaudited_through\x18\xb8\a \x01(\x04R\x10unauditedThrough\x12'\n" +
-	"\x0fci_builds_trees\x18\xf8\x05 \x01(\bR\rciBuildsTrees\x129\n" +
-	"\vpushed_jobs\x18\xf9\x05 \x03(\v2\x17.fleetwave.v1.PushedJobR\n" +
-	"pushedJobs\x12$\n" +
-	"\rdrained_hosts\x18\x90\b \x01(\fR\fdrainedHosts\x12&\n" +
-	"\x0edeferred_hosts\x18\x91\b \x01(\fR\rdeferredHosts\x12=\n" +
-	"\x0edeferred_trial\x18\x92\b \x01(\v2\x15.fleetwave.v1.ReleaseR\rdeferredTrial\x1a<\n" +
+	"\ffile_changes\x18\xa9\x05 \x03(\v2\x18.fleetwave.v1.FileChangeR\vfileChanges\x1a<\n" +
 	"\x0eGaveWayMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x06\b\xb6\a\x10\xb7\a\"\x85\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x85\x01\n" +
 	"\x04Loss\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12%\n" +
 	"\x0eknown_revision\x18\x02 \x01(\rR\rknownRevision\x12\x14\n" +
 	"\x05froze\x18\x03 \x01(\bR\x05froze\x12\x1f\n" +
 	"\vfrom_backup\x18\x04 \x01(\bR\n" +
-	"fromBackup\"\xe9\x01\n" +
-	"\n" +
-	"PartialJob\x12\x16\n" +
-	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x10\n" +
-	"\x03job\x18\x02 \x01(\tR\x03job\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\x12)\n" +
-	"\x05began\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\x05began\x12/\n" +
-	"\astoring\x18\x05 \x03(\v2\x15.fleetwave.v1.VariantR\astoring\x12;\n" +
-	"\areports\x18\x06 \x03(\v2!.fleetwave.v1.FinishCommitRequestR\areports\"\xc2\x02\n" +
-	"\fDeliverySums\x12\x1b\n" +
-	"\tfirst_day\x18\x01 \x01(\rR\bfirstDay\x12\x19\n" +
-	"\blast_day\x18\x02 \x01(\rR\alastDay\x12 \n" +
-	"\vdeployments\x18\x03 \x01(\rR\vdeployments\x12\x1f\n" +
-	"\vrolled_back\x18\x04 \x01(\rR\n" +
-	"rolledBack\x12\x1c\n" +
-	"\twithdrawn\x18\x05 \x01(\rR\twithdrawn\x12\"\n" +
-	"\finconclusive\x18\x06 \x01(\rR\finconclusive\x124\n" +
-	"\tlead_time\x18\a \x01(\v2\x17.fleetwave.v1.HistogramR\bleadTime\x12?\n" +
-	"\x0ftime_to_restore\x18\b \x01(\v2\x17.fleetwave.v1.HistogramR\rtimeToRestore\"t\n" +
-	"\tHistogram\x12!\n" +
-	"\ffirst_bucket\x18\x01 \x01(\rR\vfirstBucket\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\rR\x06counts\x12\x15\n" +
-	"\x06sum_ms\x18\x03 \x01(\x03R\x05sumMs\x12\x15\n" +
-	"\x06max_ms\x18\x04 \x01(\x03R\x05maxMs\"\x8d\x01\n" +
-	"\vDueRollback\x12'\n" +
-	"\x0fearlier_service\x18\x01 \x01(\tR\x0eearlierService\x12\x0e\n" +
-	"\x02by\x18\x02 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\x12-\n" +
-	"\adecided\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\adecided\"Y\n" +
+	"fromBackup\"Y\n" +
 	"\vAgedRelease\x12/\n" +
 	"\arelease\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"\x9b\x01\n" +
@@ -6275,12 +5263,7 @@ const file_log_proto_rawDesc = "" +
 	"\badmitted\x18\x02 \x01(\fR\badmitted\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\tR\aleaving\x12$\n" +
 	"\x0ebegan_fleet_ms\x18\x04 \x01(\x03R\fbeganFleetMs\x12\"\n" +
-	"\rends_fleet_ms\x18\x05 \x01(\x03R\vendsFleetMs\"k\n" +
-	"\vChangeTurns\x12\x14\n" +
-	"\x05defer\x18\x01 \x01(\fR\x05defer\x12\x16\n" +
-	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x14\n" +
-	"\x05drain\x18\x03 \x01(\fR\x05drain\x12\x18\n" +
-	"\aundrain\x18\x04 \x01(\fR\aundrain\"\xc1\x01\n" +
+	"\rends_fleet_ms\x18\x05 \x01(\x03R\vendsFleetMs\"\xc1\x01\n" +
 	"\x06Recall\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -6299,7 +5282,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06commit\x18d \x01(\tR\x06commit\x12/\n" +
 	"\x06canary\x18e \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\x122\n" +
 	"\bincident\x18f \x01(\v2\x16.fleetwave.v1.IncidentR\bincident\x12\x19\n" +
-	"\adropped\x18\xc4\x04 \x01(\rR\adropped\"\xe9\x02\n" +
+	"\adropped\x18\xc4\x04 \x01(\rR\adropped\"\x9b\x02\n" +
 	"\x03Bar\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12)\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -6307,13 +5290,10 @@ const file_log_proto_rawDesc = "" +
 	"\x04made\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\x04made\x12\x1a\n" +
 	"\bsettings\x18\n" +
 	" \x01(\tR\bsettings\x12\x14\n" +
-	"\x05stage\x18\v \x01(\rR\x05stage\x12\x1c\n" +
-	"\tconvicted\x18d \x01(\tR\tconvicted\x12\x1b\n" +
-	"\tproved_by\x18e \x03(\tR\bprovedBy\x12\x1d\n" +
-	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\x122\n" +
-	"\bvariants\x18\x88\t \x03(\v2\x15.fleetwave.v1.VariantR\bvariants\x12 \n" +
-	"\vshares_with\x18\x89\t \x01(\tR\n" +
-	"sharesWith\"\xe5\x01\n" +
+	"\x05stage\x18\v \x01(\rR\x05stage\x12 \n" +
+	"\tconvicted\x18d \x01(\tB\x02\x18\x01R\tconvicted\x12\x1f\n" +
+	"\tproved_by\x18e \x03(\tB\x02\x18\x01R\bprovedBy\x12\x1d\n" +
+	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\xe5\x01\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -6339,11 +5319,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"BeginRound\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x12\n" +
-	"\x04coin\x18\x02 \x01(\x06R\x04coin\"\x85\x01\n" +
-	"\tPushedJob\x129\n" +
-	"\x06report\x18\x01 \x01(\v2!.fleetwave.v1.FinishCommitRequestR\x06report\x12#\n" +
-	"\x02at\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x18\n" +
-	"\aawaited\x18\x03 \x03(\tR\aawaitedB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\x04coin\x18\x02 \x01(\x06R\x04coinB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -6358,7 +5334,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -6384,250 +5360,207 @@ var file_log_proto_goTypes = []any{
 	(*Snapshot)(nil),                // 21: fleetwave.v1.Snapshot
 	(*ServiceRecord)(nil),           // 22: fleetwave.v1.ServiceRecord
 	(*Loss)(nil),                    // 23: fleetwave.v1.Loss
-	(*PartialJob)(nil),              // 24: fleetwave.v1.PartialJob
-	(*DeliverySums)(nil),            // 25: fleetwave.v1.DeliverySums
-	(*Histogram)(nil),               // 26: fleetwave.v1.Histogram
-	(*DueRollback)(nil),             // 27: fleetwave.v1.DueRollback
-	(*AgedRelease)(nil),             // 28: fleetwave.v1.AgedRelease
-	(*ForgeRecord)(nil),             // 29: fleetwave.v1.ForgeRecord
-	(*ForgeReport)(nil),             // 30: fleetwave.v1.ForgeReport
-	(*StageRecord)(nil),             // 31: fleetwave.v1.StageRecord
-	(*WaitingRelease)(nil),          // 32: fleetwave.v1.WaitingRelease
-	(*EnterStage)(nil),              // 33: fleetwave.v1.EnterStage
-	(*Turns)(nil),                   // 34: fleetwave.v1.Turns
-	(*ChangeTurns)(nil),             // 35: fleetwave.v1.ChangeTurns
-	(*Recall)(nil),                  // 36: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 37: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 38: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 39: fleetwave.v1.OrderReceipt
-	(*KeyRecords)(nil),              // 40: fleetwave.v1.KeyRecords
-	(*FileChange)(nil),              // 41: fleetwave.v1.FileChange
-	(*BeginRound)(nil),              // 42: fleetwave.v1.BeginRound
-	(*PushedJob)(nil),               // 43: fleetwave.v1.PushedJob
-	nil,                             // 44: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 45: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 46: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 47: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 48: fleetwave.v1.CanaryRound.Side
-	nil,                             // 49: fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	nil,                             // 50: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 51: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 52: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 53: fleetwave.v1.Node
-	(*Goal)(nil),                    // 54: fleetwave.v1.Goal
-	(*Life)(nil),                    // 55: fleetwave.v1.Life
-	(*MemberList)(nil),              // 56: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 57: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 58: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 59: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 60: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 61: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 62: fleetwave.v1.Keys
-	(*Service)(nil),                 // 63: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 64: fleetwave.v1.ServiceOrder
-	(*KeepRequest)(nil),             // 65: fleetwave.v1.KeepRequest
-	(*Secret)(nil),                  // 66: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 67: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 68: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 69: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 70: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 71: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 72: fleetwave.v1.RebuildRequest
-	(*CommitOrder)(nil),             // 73: fleetwave.v1.CommitOrder
-	(*PublishRequest)(nil),          // 74: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 75: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 76: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 77: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 78: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 79: fleetwave.v1.LiftBarRequest
-	(*SingleRun)(nil),               // 80: fleetwave.v1.SingleRun
-	(*ResolveRequest)(nil),          // 81: fleetwave.v1.ResolveRequest
-	(*Done)(nil),                    // 82: fleetwave.v1.Done
-	(*PinRequest)(nil),              // 83: fleetwave.v1.PinRequest
-	(*UnpinRequest)(nil),            // 84: fleetwave.v1.UnpinRequest
-	(*PinStep)(nil),                 // 85: fleetwave.v1.PinStep
-	(*Retest)(nil),                  // 86: fleetwave.v1.Retest
-	(*ApproveRequest)(nil),          // 87: fleetwave.v1.ApproveRequest
-	(Role)(0),                       // 88: fleetwave.v1.Role
-	(*Selector)(nil),                // 89: fleetwave.v1.Selector
-	(Cause)(0),                      // 90: fleetwave.v1.Cause
-	(*Run)(nil),                     // 91: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 92: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 93: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 94: fleetwave.v1.Access
-	(*Rollout)(nil),                 // 95: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 96: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 97: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 98: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 99: fleetwave.v1.Incident
-	(*Pin)(nil),                     // 100: fleetwave.v1.Pin
-	(*Release)(nil),                 // 101: fleetwave.v1.Release
-	(*Variant)(nil),                 // 102: fleetwave.v1.Variant
-	(*Proposal)(nil),                // 103: fleetwave.v1.Proposal
-	(CanaryRun_Result)(0),           // 104: fleetwave.v1.CanaryRun.Result
+	(*AgedRelease)(nil),             // 24: fleetwave.v1.AgedRelease
+	(*ForgeRecord)(nil),             // 25: fleetwave.v1.ForgeRecord
+	(*ForgeReport)(nil),             // 26: fleetwave.v1.ForgeReport
+	(*StageRecord)(nil),             // 27: fleetwave.v1.StageRecord
+	(*WaitingRelease)(nil),          // 28: fleetwave.v1.WaitingRelease
+	(*EnterStage)(nil),              // 29: fleetwave.v1.EnterStage
+	(*Turns)(nil),                   // 30: fleetwave.v1.Turns
+	(*Recall)(nil),                  // 31: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 32: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 33: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 34: fleetwave.v1.OrderReceipt
+	(*KeyRecords)(nil),              // 35: fleetwave.v1.KeyRecords
+	(*FileChange)(nil),              // 36: fleetwave.v1.FileChange
+	(*BeginRound)(nil),              // 37: fleetwave.v1.BeginRound
+	nil,                             // 38: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 39: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 40: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 41: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 42: fleetwave.v1.CanaryRound.Side
+	nil,                             // 43: fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	nil,                             // 44: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 45: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 46: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 47: fleetwave.v1.Node
+	(*Goal)(nil),                    // 48: fleetwave.v1.Goal
+	(*MemberList)(nil),              // 49: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 50: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 51: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 52: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 53: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 54: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 55: fleetwave.v1.Keys
+	(*Service)(nil),                 // 56: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 57: fleetwave.v1.ServiceOrder
+	(*KeepRequest)(nil),             // 58: fleetwave.v1.KeepRequest
+	(*Secret)(nil),                  // 59: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 60: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 61: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 62: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 63: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 64: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 65: fleetwave.v1.RebuildRequest
+	(*CommitOrder)(nil),             // 66: fleetwave.v1.CommitOrder
+	(*PublishRequest)(nil),          // 67: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 68: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 69: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 70: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 71: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 72: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 73: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 74: fleetwave.v1.Done
+	(Role)(0),                       // 75: fleetwave.v1.Role
+	(*Selector)(nil),                // 76: fleetwave.v1.Selector
+	(Cause)(0),                      // 77: fleetwave.v1.Cause
+	(*Run)(nil),                     // 78: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 79: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 80: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 81: fleetwave.v1.Access
+	(*Rollout)(nil),                 // 82: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 83: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 84: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 85: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 86: fleetwave.v1.Incident
+	(*Release)(nil),                 // 87: fleetwave.v1.Release
+	(*Proposal)(nil),                // 88: fleetwave.v1.Proposal
+	(CanaryRun_Result)(0),           // 89: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	51,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	51,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	52,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	53,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	45,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	45,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	46,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	47,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
-	54,  // 5: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
-	55,  // 6: fleetwave.v1.Command.lives:type_name -> fleetwave.v1.Life
-	2,   // 7: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	56,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
-	3,   // 9: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	53,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	53,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	57,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
-	5,   // 13: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	58,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	59,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	60,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	61,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	62,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	63,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	64,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	64,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	64,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	65,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	66,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	67,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	68,  // 26: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	6,   // 27: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	69,  // 28: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	70,  // 29: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	71,  // 30: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	71,  // 31: fleetwave.v1.Command.finish_audit:type_name -> fleetwave.v1.FinishCommitRequest
-	8,   // 32: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
-	8,   // 33: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	72,  // 34: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	73,  // 35: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
-	73,  // 36: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
-	42,  // 37: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	74,  // 38: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	13,  // 39: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	75,  // 40: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	30,  // 41: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	76,  // 42: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	9,   // 43: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	10,  // 44: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	11,  // 45: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	14,  // 46: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	13,  // 47: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	77,  // 48: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	78,  // 49: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	79,  // 50: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	80,  // 51: fleetwave.v1.Command.permit_run:type_name -> fleetwave.v1.SingleRun
-	81,  // 52: fleetwave.v1.Command.resolve:type_name -> fleetwave.v1.ResolveRequest
-	82,  // 53: fleetwave.v1.Command.follow_rollback:type_name -> fleetwave.v1.Done
-	15,  // 54: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	16,  // 55: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	17,  // 56: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	83,  // 57: fleetwave.v1.Command.pin:type_name -> fleetwave.v1.PinRequest
-	84,  // 58: fleetwave.v1.Command.unpin:type_name -> fleetwave.v1.UnpinRequest
-	85,  // 59: fleetwave.v1.Command.step_pin:type_name -> fleetwave.v1.PinStep
-	82,  // 60: fleetwave.v1.Command.note_lives:type_name -> fleetwave.v1.Done
-	35,  // 61: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
-	53,  // 62: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	86,  // 63: fleetwave.v1.Command.retest:type_name -> fleetwave.v1.Retest
-	87,  // 64: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	33,  // 65: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	82,  // 66: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	82,  // 67: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	12,  // 68: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	53,  // 69: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	56,  // 70: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 71: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	53,  // 72: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	88,  // 73: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	51,  // 74: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	89,  // 75: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	44,  // 76: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	51,  // 77: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	45,  // 78: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	90,  // 79: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	46,  // 80: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	47,  // 81: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	16,  // 82: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	48,  // 83: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	51,  // 84: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	51,  // 85: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	91,  // 86: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	92,  // 87: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 88: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	51,  // 89: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	53,  // 90: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 91: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	56,  // 92: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	22,  // 93: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	39,  // 94: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	93,  // 95: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	93,  // 96: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	66,  // 97: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	94,  // 98: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 99: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	40,  // 100: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	63,  // 101: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	54,  // 102: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	95,  // 103: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	96,  // 104: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	69,  // 105: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	38,  // 106: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	97,  // 107: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 108: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	23,  // 109: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	28,  // 110: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	49,  // 111: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	37,  // 112: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	20,  // 113: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	36,  // 114: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	27,  // 115: fleetwave.v1.ServiceRecord.due_rollback:type_name -> fleetwave.v1.DueRollback
-	80,  // 116: fleetwave.v1.ServiceRecord.single_run:type_name -> fleetwave.v1.SingleRun
-	19,  // 117: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	98,  // 118: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18,  // 119: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	99,  // 120: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	34,  // 121: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	31,  // 122: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	24,  // 123: fleetwave.v1.ServiceRecord.partial_jobs:type_name -> fleetwave.v1.PartialJob
-	25,  // 124: fleetwave.v1.ServiceRecord.delivery:type_name -> fleetwave.v1.DeliverySums
-	29,  // 125: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	41,  // 126: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	100, // 127: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
-	55,  // 128: fleetwave.v1.ServiceRecord.lives:type_name -> fleetwave.v1.Life
-	43,  // 129: fleetwave.v1.ServiceRecord.pushed_jobs:type_name -> fleetwave.v1.PushedJob
-	101, // 130: fleetwave.v1.ServiceRecord.deferred_trial:type_name -> fleetwave.v1.Release
-	51,  // 131: fleetwave.v1.PartialJob.began:type_name -> fleetwave.v1.Stamp
-	102, // 132: fleetwave.v1.PartialJob.storing:type_name -> fleetwave.v1.Variant
-	71,  // 133: fleetwave.v1.PartialJob.reports:type_name -> fleetwave.v1.FinishCommitRequest
-	26,  // 134: fleetwave.v1.DeliverySums.lead_time:type_name -> fleetwave.v1.Histogram
-	26,  // 135: fleetwave.v1.DeliverySums.time_to_restore:type_name -> fleetwave.v1.Histogram
-	51,  // 136: fleetwave.v1.DueRollback.decided:type_name -> fleetwave.v1.Stamp
-	101, // 137: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	103, // 138: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	50,  // 139: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	103, // 140: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	101, // 141: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	32,  // 142: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	101, // 143: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	101, // 144: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	51,  // 145: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	98,  // 146: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	99,  // 147: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	90,  // 148: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	51,  // 149: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	102, // 150: fleetwave.v1.Bar.variants:type_name -> fleetwave.v1.Variant
-	71,  // 151: fleetwave.v1.PushedJob.report:type_name -> fleetwave.v1.FinishCommitRequest
-	51,  // 152: fleetwave.v1.PushedJob.at:type_name -> fleetwave.v1.Stamp
-	104, // 153: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	98,  // 154: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	101, // 155: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	156, // [156:156] is the sub-list for method output_type
-	156, // [156:156] is the sub-list for method input_type
-	156, // [156:156] is the sub-list for extension type_name
-	156, // [156:156] is the sub-list for extension extendee
-	0,   // [0:156] is the sub-list for field type_name
+	48,  // 5: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	2,   // 6: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
+	49,  // 7: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	3,   // 8: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
+	47,  // 9: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	47,  // 10: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	50,  // 11: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	5,   // 12: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
+	51,  // 13: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	52,  // 14: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	53,  // 15: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	54,  // 16: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	55,  // 17: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	56,  // 18: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	57,  // 19: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	57,  // 20: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	57,  // 21: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	58,  // 22: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	59,  // 23: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	60,  // 24: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	61,  // 25: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	6,   // 26: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	62,  // 27: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	63,  // 28: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	64,  // 29: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	8,   // 30: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
+	8,   // 31: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	65,  // 32: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	66,  // 33: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	66,  // 34: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	37,  // 35: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	67,  // 36: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	13,  // 37: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	68,  // 38: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	26,  // 39: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	69,  // 40: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	9,   // 41: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	10,  // 42: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	11,  // 43: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	14,  // 44: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	13,  // 45: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	70,  // 46: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	71,  // 47: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	72,  // 48: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	15,  // 49: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	16,  // 50: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	17,  // 51: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	47,  // 52: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	73,  // 53: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	29,  // 54: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	74,  // 55: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	74,  // 56: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	12,  // 57: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	47,  // 58: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	49,  // 59: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 60: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	47,  // 61: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	75,  // 62: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	45,  // 63: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	76,  // 64: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	38,  // 65: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	45,  // 66: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	39,  // 67: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	77,  // 68: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	40,  // 69: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	41,  // 70: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	16,  // 71: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	42,  // 72: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	45,  // 73: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	45,  // 74: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	78,  // 75: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	79,  // 76: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 77: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	45,  // 78: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	47,  // 79: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 80: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	49,  // 81: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	22,  // 82: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	34,  // 83: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	80,  // 84: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	80,  // 85: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	59,  // 86: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	81,  // 87: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 88: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	35,  // 89: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	56,  // 90: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	48,  // 91: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	82,  // 92: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	83,  // 93: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	62,  // 94: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	33,  // 95: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	84,  // 96: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 97: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	23,  // 98: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	24,  // 99: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	43,  // 100: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	32,  // 101: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	20,  // 102: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	31,  // 103: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	19,  // 104: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	85,  // 105: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18,  // 106: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	86,  // 107: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	30,  // 108: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	27,  // 109: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	25,  // 110: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	36,  // 111: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	87,  // 112: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	88,  // 113: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	44,  // 114: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	88,  // 115: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	87,  // 116: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 117: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	87,  // 118: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	87,  // 119: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	45,  // 120: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	85,  // 121: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	86,  // 122: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	77,  // 123: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	45,  // 124: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	89,  // 125: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	85,  // 126: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	87,  // 127: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	128, // [128:128] is the sub-list for method output_type
+	128, // [128:128] is the sub-list for method input_type
+	128, // [128:128] is the sub-list for extension type_name
+	128, // [128:128] is the sub-list for extension extendee
+	0,   // [0:128] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6638,7 +5571,6 @@ func file_log_proto_init() {
 	file_access_proto_init()
 	file_control_proto_init()
 	file_fleet_proto_init()
-	file_pins_proto_init()
 	file_log_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_BeginTerm)(nil),
 		(*Command_MergeMemberList)(nil),
@@ -6670,7 +5602,6 @@ func file_log_proto_init() {
 		(*Command_RecoverBuild)(nil),
 		(*Command_ObserveCommits)(nil),
 		(*Command_FinishCommit)(nil),
-		(*Command_FinishAudit)(nil),
 		(*Command_PrefetchNext)(nil),
 		(*Command_Depart)(nil),
 		(*Command_Rebuild)(nil),
@@ -6691,27 +5622,13 @@ func file_log_proto_init() {
 		(*Command_Steer)(nil),
 		(*Command_Notified)(nil),
 		(*Command_LiftBar)(nil),
-		(*Command_PermitRun)(nil),
-		(*Command_Resolve)(nil),
-		(*Command_FollowRollback)(nil),
 		(*Command_GroupCanaries)(nil),
 		(*Command_StartCanaryRound)(nil),
 		(*Command_OpenCanaryRound)(nil),
 		(*Command_EndCanaryRound)(nil),
-		(*Command_Pin)(nil),
-		(*Command_Unpin)(nil),
-		(*Command_StepPin)(nil),
-		(*Command_NoteLives)(nil),
 		(*Command_LetSwitch)(nil),
-		(*Command_ChangeTurns)(nil),
-		(*Command_EndDrains)(nil),
 		(*Command_IgnoreHosts)(nil),
 		(*Command_Leave)(nil),
-		(*Command_UncountLeavers)(nil),
-		(*Command_IgnoreSlowHosts)(nil),
-		(*Command_HostsAreBack)(nil),
-		(*Command_NoteLateFailures)(nil),
-		(*Command_Retest)(nil),
 		(*Command_Approve)(nil),
 		(*Command_EnterStage)(nil),
 		(*Command_RegroupStages)(nil),
@@ -6726,7 +5643,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,24 +38,6 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the hosts of {{ $labels.service }} are silent or unhealthy."
           runbook: docs/RUNBOOK.md#hosts-are-silent-or-unhealthy
 
-      - alert: FleetwaveRackOrRegionLost
-        expr: max by (selector) (fleetwave_dark_hosts) > 1
-        for: 15s
-        labels: {severity: page}
-        annotations:
-          summary: >-
-            No host with {{ $labels.selector }} reports, so commits wait. To ship without them:
-            `fleetwave hosts exclude {{ $labels.selector }} --until-back --reason outage`
-          runbook: docs/RUNBOOK.md#ship-while-a-rack-or-a-region-is-down
-
-      - alert: FleetwaveTooFewHosts
-        expr: fleetwave_service_lacks_hosts == 1
-        for: 5m
-        labels: {severity: ticket}
-        annotations:
-          summary: "Silent hosts keep {{ $labels.service }} from shipping. `fleetwave status` gives the order that ends the wait."
-          runbook: docs/RUNBOOK.md#hosts-are-silent-or-unhealthy
-
       - alert: FleetwaveIncident
         expr: fleetwave_service_incident == 1
         for: 2m
@@ -80,20 +62,6 @@ groups:
           summary: "{{ $value }} hosts of {{ $labels.service }} still serve a build that was rolled back, since the previous one does not start."
           runbook: docs/RUNBOOK.md#the-previous-build-does-not-start
 
-      - alert: FleetwaveBuildAuditFailed
-        expr: fleetwave_service_audit_failed == 1
-        labels: {severity: ticket}
-        annotations:
-          summary: "An incremental build of {{ $labels.service }} differed from a clean one, so its builds are clean again."
-          runbook: docs/SERVICE-FILE.md#builds
-
-      - alert: FleetwaveProgramsFailWithAge
-        expr: fleetwave_service_aged_fault == 1
-        labels: {severity: ticket}
-        annotations:
-          summary: "Programs of {{ $labels.service }} have failed after running for some time. Its status names the commits."
-          runbook: docs/SERVICE-FILE.md#canaries
-
       - alert: FleetwaveRollbackUnconfirmed
         expr: fleetwave_rollback_overdue_hosts{state="silent"} > 0
         for: 1m
@@ -107,14 +75,6 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A commit to {{ $labels.service }} has waited {{ $value | humanizeDuration }}."
-          runbook: docs/RUNBOOK.md#a-commit-is-not-live
-
-      - alert: FleetwaveSourceTrouble
-        expr: fleetwave_service_source_trouble == 1
-        for: 2m
-        labels: {severity: ticket}
-        annotations:
-          summary: "A builder cannot follow or build the branch of {{ $labels.service }}. `fleetwave status` says why."
           runbook: docs/RUNBOOK.md#a-commit-is-not-live
 
       - alert: FleetwaveRolloutSlow

@@ -146,13 +146,12 @@ tests:
       - {series: 'fleetwave_rollback_kept_hosts', values: 1+0x70}
       - {series: 'fleetwave_queue_age_seconds{service="a"}', values: 0+60x70}
       - {series: 'fleetwave_service_frozen{service="a"}', values: 0+0x70}
-      - {series: 'fleetwave_service_source_trouble{service="a"}', values: 1+0x70}
       - {series: 'fleetwave_rollout_age_seconds', values: 0+60x70}
       - {series: 'fleetwave_store_damaged_total', values: 0+1x70}
       - {series: 'fleetwave_builder_builds_total{result="abandoned"}', values: 0+1x70}
       - {series: 'fleetwave_certificate_expiry_timestamp_seconds', values: 86400+0x70}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 65m, exp_samples: [{labels: '{}', value: 9}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 65m, exp_samples: [{labels: '{}', value: 8}]}
 `)
 	devtest.Run(t, "promtool", "test", "rules", path)
 }

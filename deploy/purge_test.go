@@ -27,7 +27,7 @@ var (
 		agent/data/services/web/program.log.1 agent/data/services/web/secrets/ID agent/data/services/new/secrets/.ID.tmp1
 		agent/data/agents/record.json agent/data/agents/HASH/fleetwave agent/data/agents/rehearsal/build/fleetwave
 		agent/data/agents/rehearsal/service/program.log agent/data/ports/map agent/data/ports/.agent.ports
-		builder/data/builder.lock builder/data/services/.salt builder/data/build-tmp/12.passwd builder/data/services/web/checkout-0.reusable
+		builder/data/builder.lock builder/data/build-tmp/12.passwd builder/data/services/web/checkout-0.reusable
 		controller/identity/authority.pem controller/identity/.key.pem.tmp1 controller/data/raft/log.db controller/data/overruling-ID
 		controller/data/raft/snapshots/2-139-1798840729473/state.bin controller/data/raft/damaged/log.db
 		controller/data/raft.old/log.db controller/data/raft.new/snapshots/2-139-1798840729473/meta.json
@@ -37,8 +37,7 @@ var (
 	ownTrees = paths(`agent/data/builds/HASH/tree/run agent/data/builds/trash-ID/tree/lib/run store/data/builds/HASH/tree/run
 		builder/data/services/web/mirror.git/HEAD builder/data/services/web/checkout-0/main.go builder/data/services/web/checkout-1.image/a
 		builder/data/services/web/home/.cache/a builder/data/services/web/outputs/1/a builder/data/services/web/bases/builds/HASH/record
-		builder/data/build-tmp/12/file builder/data/services/.trash/ID/a builder/data/services/@0a/mirror.git/HEAD
-		builder/data/services/@0a/sources-12/tree/a builder/data/services/web/job-12/checkout-0/a`)
+		builder/data/build-tmp/12/file`)
 )
 
 func paths(list string) []string {

@@ -199,14 +199,11 @@ func TestThePackageUnderARealSystemd(t *testing.T) {
 	}
 	// Enrolment lets this mistake pass, since the host has enrolled already.
 	expectFailure(t, m.command(join("agent", "--any-host", agent, "--listen 127.0.0.1:-1")), "invalid port")
-	// By default builds are frozen only while memory is plentiful, which must not depend on the tests that run beside this one.
-	m.do(`printf 'MemTotal: 8000000 kB\nMemAvailable: 7000000 kB\n' >/run/meminfo && mount --bind /run/meminfo /proc/meminfo`)
 	m.do("%s", join("agent", "--any-host", agent, ""))
 
 	t.Log("ship")
 	build := filepath.Join(t.TempDir(), "server")
 	devtest.Run(t, "cp", supervisortest.Command("")[0], build)
-	devtest.Run(t, "truncate", "--size=>34M", build) // A smaller one stays on the disk.
 	write(t, dir+"/web.yaml", "name: web\nhosts: {name: agent}\nrollout: {waves: [100], bake: 0s}\n"+
 		// A program that finished its requests by itself would pass without being drained.
 		"run: {command: [./server, program, v1, "+supervisortest.DiesOnSIGTERM+"],\n"+
@@ -230,7 +227,6 @@ func TestThePackageUnderARealSystemd(t *testing.T) {
 			strings.Contains(m.do("journalctl -u fleetwave-agent --no-pager"), "agent.Host.Run")
 	})
 	load.Stop(t)
-	m.do("ls /proc/[0-9]*/root/run/fleetwave-build/frozen/server") // The build has outlived the agent that froze it.
 
 	t.Log("reboot")
 	m.rebootUnderLoad(web)

@@ -150,7 +150,7 @@ func TestGuaranteesCiteOnlyScenariosThatExist(t *testing.T) {
 
 func TestEachKnownBugHasADescriptionAndAReproduction(t *testing.T) {
 	description := regexp.MustCompile(`(?s)^# .+\n\n.{40,}\nReproduces: (always|usually)\n`)
-	reproduction := regexp.MustCompile(`^knownbugs/[^/]+/(scenarios\.txt|testdata/.+_test\.go)$`) // what knownbugs/run plays
+	reproduction := regexp.MustCompile(`^knownbugs/[^/]+/([^/]+\.(sh|py)|testdata/.+_test\.go)$`) // what knownbugs/run plays
 	files := map[string][]string{}                                                                // by the bug's folder
 	err := fs.WalkDir(repository, "knownbugs", func(name string, entry fs.DirEntry, err error) error {
 		if parts := strings.Split(name, "/"); err == nil && !entry.IsDir() && len(parts) > 2 {

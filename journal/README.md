@@ -19,30 +19,18 @@ day and a 10 GB program.
 | [restructuring](restructuring.md) | Grouping the packages, using the field's words, and deleting what did not pay for itself. |
 | [the-manual](the-manual.md) | Cutting the documents to a short manual, and generating its reference from the code. |
 | [a-shorter-make-test](a-shorter-make-test.md) | Where the tests spent their processor time and threads. |
-| [rules-in-0.1.1](rules-in-0.1.1.md) | The full text of the rules of blame, bars, stages and recovery, as they stood at that version. |
-| [fixes-in-0.1.1](fixes-in-0.1.1.md) | Every fix of that version, and what it cost. |
-| [rules-in-0.2.0](rules-in-0.2.0.md) | The thresholds and rare cases that the manual leaves out. |
-| [changes-in-0.2.0](changes-in-0.2.0.md) | Every change of that version that users can notice. |
+| [rules-in-0.2.0](rules-in-0.2.0.md) | The full text of the rules of blame, bars, stages and recovery, as they stood at that version. |
+| [fixes-in-0.2.0](fixes-in-0.2.0.md) | Every fix of that version, and what it cost. |
 | [shapes](shapes.md) | A tree, a release, a selector and a reason: the shapes that several features share. |
-| [processors](processors.md) | One build id for several processors, what a bar on it covers, and how parts could reuse it. |
-| [delivery-report](delivery-report.md) | What the four figures of `report` count, and the size of their sums. |
-| [same-secret](same-secret.md) | Why the same value makes no version, even after a rollback. |
 
 ## Deciding
 
 | | |
 |---|---|
 | [ledger-and-leader](ledger-and-leader.md) | Decisions go in the log, and reports stay in the leader's memory. |
-| [order-between-services](order-between-services.md) | Keeping a commit from a service until those before it have it, and going back from the end of the chain. |
-| [single-runs](single-runs.md) | Running a migration at most once, with a ticket that no disk holds. |
 | [old-entries](old-entries.md) | Applying each entry by the rules of the version that wrote it. |
 | [one-judge](one-judge.md) | Accusing a commit only after a trial, recognising an incident, and deriving all blame from results. |
 | [holding-commits](holding-commits.md) | Shipping around a failing commit at once, and reverting it only on lasting evidence. It replaces most rules of the entry above. |
-| [quicker-reverts](quicker-reverts.md) | Which rounds repeated each other on the way to a revert. |
-| [an-ordinary-day](an-ordinary-day.md) | Where the slowest commits' time went with 10 GB and builds of five minutes. |
-| [probes](probes.md) | Finding faults side by side when builds take minutes, and what the leader's work for each event was made of. |
-| [late-faults](late-faults.md) | Running canaries for longer after a rollout has failed late. |
-| [trees-for-ci](trees-for-ci.md) | Holding and reverting commits that a team's own CI builds. |
 | [holding-commits-second-reading](holding-commits-second-reading.md) | Which checkers that change had loosened, and the wrong answers that orders and force pushes got out of it. |
 | [forges](forges.md) | Statuses as a reconciliation within a budget of calls, one pull request for each revert, and a token that goes to one site. |
 | [builds-from-elsewhere](builds-from-elsewhere.md) | Taking each commit's build from a team's own CI, in any order or never. |
@@ -60,21 +48,14 @@ day and a 10 GB program.
 | [secrets](secrets.md) | How a secret is stored and reaches only its service's hosts, and how settings roll out without breaking scripts. |
 | [stages](stages.md) | Stages are parts of one service with one goal, so that bytes, permits and a withdrawal need nothing new. |
 | [turns-and-counts](turns-and-counts.md) | Bounding how many hosts switch at once without weakening a rollback, and taking hosts out of the count safely. |
-| [served-bakes](served-bakes.md) | A host saves its bake, so that a reboot costs only its downtime. Hosts that leave, and a wave that died unnoticed. |
-| [lost-hosts](lost-hosts.md) | Telling an outage from a build that takes hosts down, one order for a region, and hosts that are far behind. |
-| [shards](shards.md) | Turns by any label, keeping a shard's last replica, turns that are taken back, and drains. |
-| [balancers](balancers.md) | Who waits out `run.advertise`, and why the healthy hosts are served by DNS. |
 
 ## Keeping the log
 
 | | |
 |---|---|
 | [records](records.md) | The log holds the records that changed, so rules can change without a frozen copy. |
-| [crashing-builds](crashing-builds.md) | Whether a host gives up on a build at its first, second or third crash. |
-| [splitting-state](splitting-state.md) | Which questions have left `state` for packages of their own, and which stay. |
 | [boot-guard](boot-guard.md) | Raft trusts a disk, so every boot is suspect, and the stores are witnesses. |
 | [no-full-fix](no-full-fix.md) | The open bugs in which two histories look the same, and the safe side of each. |
-| [slow-servers](slow-servers.md) | When a slow leader makes way, how uploads go around a slow store, and why a rollback waited behind small pieces. |
 | [failover](failover.md) | A transport and timeouts that give a new leader in about 2 s. |
 | [models](models.md) | What spin found in the guard and the permits. |
 
@@ -88,9 +69,6 @@ day and a 10 GB program.
 | [several-faults](several-faults.md) | Finding the sound commits among bad ones, and when a failed build is blamed. |
 | [reverts](reverts.md) | Reverting a culprit exactly once, with git as the only record; what goes with it; and building the rest without it. |
 | [git-as-people-use-it](git-as-people-use-it.md) | Which side of a merge is the branch, what counts as a refusal, reverts in a shared repository, and the commits that Fleetwave makes to build. |
-| [workspaces](workspaces.md) | Kept sources under an overlay, one path, one mirror, and who takes whose job. |
-| [shared-cache](shared-cache.md) | A gateway between builds and a cache that builders share. |
-| [incremental-builds](incremental-builds.md) | Snapshots of good builds, their audits, and builds that only canaries get. |
 | [stale-tips](stale-tips.md) | Telling a git replica that is behind from a force push. |
 | [failing-lines](failing-lines.md) | Ending a build at its first failing line, where `sh -e` is not enough. |
 | [trusted-committers](trusted-committers.md) | A builder that cannot keep builds apart refuses to start, and a doubtful pointer of Git LFS fails no commit. |
@@ -111,11 +89,8 @@ day and a 10 GB program.
 | [swarm-pacing](swarm-pacing.md) | Request windows, CPU and the operator's caps. |
 | [swarm-depth](swarm-depth.md) | Where the swarm lost time as regions grew, and why gateways form groups. |
 | [passes](passes.md) | Fewer passes over a build's bytes: deltas from builders, linked files, and what a relink still costs. |
-| [many-hashes](many-hashes.md) | SHA-256 on 2 or 16 chunks at once, and how the kernel is chosen. |
-| [after-the-hash](after-the-hash.md) | Each role's cost for a byte, whole uploads kept as deltas, and settings of the swarm that gained nothing. |
 | [one-base](one-base.md) | Why every delta is made once, by its builder, against the build that hosts hold. |
 | [deltas](deltas.md) | Sending about 1% of a relinked program, chunk by chunk. |
-| [frozen-builds](frozen-builds.md) | One pass into huge pages, a read-only file system in no folder, room in memory, and parity in place of mirrors. |
 | [chains](chains.md) | Builds kept as deltas on top of a base, on stores and hosts, and what a reboot then costs. |
 | [cache](cache.md) | What is read before a start, and why nothing on disk says what is held. |
 | [fast-links](fast-links.md) | Filling links of 5 Gbit/s without a sysctl, and what waking threads costs. |
@@ -127,7 +102,6 @@ day and a 10 GB program.
 |---|---|
 | [relays](relays.md) | A relay keeps state and no queues, so a slow host delays nobody. |
 | [swell](swell.md) | What broke under a very large fleet: rules that are right for one host, and ruinous for thousands. |
-| [idle-services](idle-services.md) | What thousands of services and a million hosts cost the leader, and when it examines a service. |
 | [status-to-relays](status-to-relays.md) | Status once crowded out permits, and is now paced. |
 | [reconcile](reconcile.md) | When a host blames a build, gives up, and comes back. |
 | [neighbours](neighbours.md) | Keeping one service from another's ports and clients, and an image from leading root to the host's files. |
@@ -171,9 +145,6 @@ day and a 10 GB program.
 | [dashboard](dashboard.md) | Why it holds no key of its own, how 2,000 watchers share it, and what looking at it changed. |
 | [reading-yaml](reading-yaml.md) | Which library reads a file, what is refused, and why waves and a bake are the defaults. |
 | [stale-orders](stale-orders.md) | Orders from an old page or an old file, durations across an outage, and the false all-clear. |
-| [pins](pins.md) | Why a hotfix is a rollout and a pin of some hosts is an assignment, and how a merge is recognised. |
-| [faults-that-need-hours](faults-that-need-hours.md) | Timing programs without more reports, canaries that keep their builds, and which builds stay kept. |
-| [misleading-messages](misleading-messages.md) | Eight messages that misled a newcomer, a hotfix without a freeze, and `--stop-first` after a restore. |
 | [what-is-wrong-now](what-is-wrong-now.md) | One diagnosis for `status`, `doctor` and the dashboard, made by the client so that it needs no leader. |
 
 ## Measuring and checking
@@ -185,7 +156,6 @@ day and a 10 GB program.
 | [lab-outages](lab-outages.md) | Outages and untidy people on real processes, and the eight sound commits that the first judge blamed in a day of incidents. |
 | [lab-incidents](lab-incidents.md) | 1,000 incidents on the product's own code: no wrong revert, and 7.0% of culprits missed. What `explore` found in the new judge. |
 | [separate-machines](separate-machines.md) | Running the lab on many machines, with one history at the end. |
-| [two-questions-for-many-machines](two-questions-for-many-machines.md) | 20,000 full hosts, and a stream of commits of gigabytes, on real machines. |
 | [checker](checker.md) | A checker that complains only with proof. |
 | [everything-mixed](everything-mixed.md) | What `chaos --mixed` found in the new judge, and in the checker. |
 | [rare-states](rare-states.md) | What tens of thousands of seeds then found in it, mostly in late fixes. |
@@ -194,19 +164,14 @@ day and a 10 GB program.
 | [one-simulator](one-simulator.md) | One driver for each role, shared by the product and by the one world that `sim` and `explore` run. |
 | [baseline](baseline.md) | The first whole version, against which later ones are timed. |
 | [peers](peers.md) | Fleetwave beside Dragonfly, Kraken, Nomad and four delta tools. |
-| [measurements-at-0.1.1](measurements-at-0.1.1.md) | The figures as they stood at that version, with their commits and targets. |
-| [measurements-at-0.2.0](measurements-at-0.2.0.md) | Every run behind the figures of that version, failed ones too. |
+| [measurements-at-0.2.0](measurements-at-0.2.0.md) | The figures as they stood at that version, with their commits and targets. |
 | [performance-history](performance-history.md) | Earlier measurements of speed, with every run and caveat. |
 | [scale-history](scale-history.md) | Earlier measurements of large fleets: real, simulated and on separate machines. |
 | [rivals](rivals.md) | Tuning libtorrent, so that the comparison is fair. |
 | [last-check](last-check.md) | Independent checks of the promises: what they found, and what was not checked. |
 | [second-check](second-check.md) | A check from outside of faults that are never healed, and of the newer features in combination. |
 | [outside-checks](outside-checks.md) | Each run of the two checks from outside, and the bug behind each scenario that failed. |
-| [replaced-tests-after-0.1.1](replaced-tests-after-0.1.1.md) | A second reading of every test that was replaced, and what the scenarios for the new promises found. |
-| [one-harness](one-harness.md) | What the five Python harnesses now share, and why each suite keeps its own machines and rules. |
+| [replaced-tests-after-0.2.0](replaced-tests-after-0.2.0.md) | A second reading of every test that was replaced, and what the scenarios for the new promises found. |
 | [fault-tests-after-the-fixes](fault-tests-after-the-fixes.md) | First runs of the lab's fault scenarios and of `chaos`, and the cause of each failure. |
-| [fault-tests-before-0.2.0](fault-tests-before-0.2.0.md) | First runs of every kind of fault test on a starved machine, and the tests that had gone stale. |
 | [bugs-found](bugs-found.md) | Each bug that a fault test or a check found, and its fix. |
 | [flaky-tests](flaky-tests.md) | Each test that failed now and then, its cause, and its mend. |
-| [idle-host](idle-host.md) | What 50 idle services cost a host, and the three faults behind one flaky test. |
-| [suspected-faults](suspected-faults.md) | What second readers suspect of stacks, scale and rounds, and nobody has tested. |

@@ -33,8 +33,3 @@ In virtual time, with 20 hosts, a bake of 1 s and a life of 10 s: the unrelated 
 
 A fault that needs over five minutes passes the longer wave too. A new leader measures from the same opening to its own first look, so it watches for longer, and forgets the hold sooner
 while hosts retry. Only the first stage is watched.
-
-## A leader that restarts
-
-A check from outside found a commit with the fault shipped after a watch of 2 s. The leader had been killed and had led again, and the fleet's clock had not counted the 35 idle seconds before that.
-The watch now takes the longer of the fleet's time and the wall's. A wrong wall clock can lengthen it only to its limit.

@@ -1,7 +1,7 @@
 # What a commit waits for, once stores keep only deltas
 
 **Every figure here is simulated,** with [true costs](simulator.md#true-costs). With them the old design gave `corvane-bad-day` a p50 of 257, 260 and 255 s and a p99 of
-428, 601 and 481 s, with 167 to 183 whole uploads (racks of 4 hosts, 128 pieces). [The measurements](measurements-at-0.1.1.md#a-day-with-bad-commits) has the present figures.
+428, 601 and 481 s, with 167 to 183 whole uploads (racks of 4 hosts, 128 pieces). [The measurements](measurements-at-0.2.0.md#a-day-with-bad-commits) has the present figures.
 The bound is 234 s: a commit that just misses a train needs that with no fault and no cost.
 
 Unless a table says otherwise, its runs are of the first 330 commits, which have six culprits, on one rack of four hosts in each region, with all the

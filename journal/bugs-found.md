@@ -98,4 +98,3 @@ Each item says what was wrong, how it was found, and how it was fixed, oldest fi
 - A host switched to a build 0.4 s after its rollout had been overtaken (P4). The dry run that finds which permits must run out left out the commits that had shipped. Without them the new build looked like a mere trial build, so the dry run refused an order that the log then accepted, and nothing was waited for. Found by `explore`, seed 750101857, once in about 100,000 seeds. Every order that starts a rollout now has its dry run on all commits. Any other difference between that copy and the real state would be as dangerous, and nothing checks for one yet.
 - Not the product's: the lab's `corrupt` fault ended a run when the disk was full and it picked a part of a file that had not been written. Found by `chaos --stages --seed 463`. It now passes over such bytes.
 - A dry run shared its bars with the real state, so a rollback that was never committed could change the leader's record of who had proved a bar. Found by reading. The copy now has its own.
-- The train started a canary run for a commit that an operator had held, cancelled it for that reason, and started it again without end. Found by `explore --with holding,reverts`. The planner now passes over such a commit.

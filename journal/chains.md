@@ -79,7 +79,7 @@ and would give up the first invariant for the links under it.
 In the first run no host had yet assembled a build on its disk, which adds a sixteenth. In the second, shorter bakes made more of the builds bases.
 
 The whole day, on a quiet machine at `4565722`, gave a `host_written_copies` of 0.158, 0.172 and 0.158 in three seeds, where hosts without memory write 1.05. The p50 was the
-same with and without ([the measurements](measurements-at-0.1.1.md#with-builds-in-memory)).
+same with and without ([the measurements](measurements-at-0.2.0.md#with-builds-in-memory)).
 
 ## How it is tested
 

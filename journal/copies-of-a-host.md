@@ -19,4 +19,4 @@ is why a finding lasts ten. A dead agent's last connection may still be on its w
 
 The copies are named and not refused. Nobody can tell which is the original, and a refused copy would go on serving while no rollback reached it.
 
-With six copies, `doctor` failed within 15 s, and named them. Agents of 0.1.1 send no number, and stay unseen.
+With six copies, `doctor` failed within 15 s, and named them. Agents of 0.2.0 send no number, and stay unseen.

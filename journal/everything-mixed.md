@@ -59,5 +59,5 @@ the success, since one lost disk would undo that. Nor can it show a rollback at 
 disk with the rollback is lost, the next leader finds only the success. A further round of acknowledgements moves the doubt to the last of them.
 Either answer could change, and P10 outranks P1. (We were wrong: [it could be mended](bugs/C1-C8-an-ending-changed-or-came-late.md).)
 
-After the first fixes, 15 of 57 runs failed, and none of the three old seeds (463, 482 and 582). One of those failures is [still open](rules-in-0.1.1.md#known-failures), in the lab.
+After the first fixes, 15 of 57 runs failed, and none of the three old seeds (463, 482 and 582). One of those failures is [still open](rules-in-0.2.0.md#known-failures), in the lab.
 The fixes for the others have small tests, and seed 1 has passed since, but their own seeds have not been run again.

@@ -35,23 +35,3 @@ The rewrite was also run over 601 shell scripts of a Debian system. It changed 8
 
 On a real builder, `yes | head -1` and `seq 1000000 | grep -q 5` still pass, so the sandbox does not leave SIGPIPE ignored. Functions are still left alone, and the manual now says so:
 a pipeline's trap cannot tell whether its function was called as a condition.
-
-## Functions
-
-`build() { make && make test; cp app out; }` shipped when `make` failed. So did `build && cp app out` with two plain lines in the function, because `-e` is off in all that comes before `&&`.
-
-The difficulty was that one function may be called both as a step and as a condition. The answer is to write only rewrites that do nothing where `-e` is off, and to let the shell decide.
-
-- `a && b` becomes `a; (exit $?) && b`. That means the same without `-e`, and with it `a` runs strictly.
-- A writer to a pipe clears its trap on its last line, so it signals only if `-e` has ended it. The earlier guess, that a trap cannot tell, was wrong: `$-` cannot, but getting to the next line can.
-- It signals the shell that runs the pipeline, and no longer the main one. Otherwise `v=$(version) || v=dev` would end the build.
-- `curl "$url" && break` is taken for an `if`, and so is a list that ends in `return`, `continue` or `exit`. Every retry loop is written so, and the first rewrite had broken those outside functions.
-
-One try lost a failure under `2>&1 | tail -0`: the handler's own message met a closed pipe, and status 141 is forgiven.
-
-## The pair that no rule tells apart
-
-    check()    { go vet ./...; go test ./...; };        check    || exit 1
-    has_tool() { command -v pigz; command -v gzip; };   has_tool || exit 1
-
-In the first, a failure of the first command must count. In the second it must not. POSIX turns `-e` off in both, and they are left so. The manual says it.

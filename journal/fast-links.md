@@ -1,7 +1,7 @@
 # Filling fast links, and waking fewer threads
 
 `fast-links` ships 4 GB to six hosts at 5 Gbit/s, with 80 ms between regions. It took 1.83 times the floor, and now takes
-1.43. [The measurements](measurements-at-0.1.1.md) has the final figures. Those below are single runs on a busy machine, with
+1.43. [The measurements](measurements-at-0.2.0.md) has the final figures. Those below are single runs on a busy machine, with
 the build cut to 2 GB (a floor of 3.2 s), unless they say otherwise. Trust their direction only.
 
 ## What one connection carries
@@ -68,4 +68,4 @@ gave plain TCP 1.0 to 1.3 Gbit/s in most trials, and 2.7 once. `fleetwave ship` 
 and at 11320ea in 15.9, 16.2 and 16.9 s. That is about the network's rate for both. The runs did not alternate, so they
 show no gain at that rate, and may show a small loss.
 
-lone-hosts on 51 machines took 1.13 to 1.18 times the floor ([the measurements](measurements-at-0.1.1.md#separate-machines)).
+lone-hosts on 51 machines took 1.13 to 1.18 times the floor ([the measurements](measurements-at-0.2.0.md#separate-machines)).

@@ -122,7 +122,7 @@ old one, of the same build, had recovered, and 5 ms before it was told so. The c
 `explore` excused a bar on a sound build if something outside made that build fail on two hosts, or on the only one. Its outages are dense, and these 20,000 seeds had 5,752 such bars, and 31 sound commits named. None was reverted.
 The excuse was wider than the known issues T3 and X5, so these runs do not show that all of those bars are cases of them.
 
-`swell --hosts 120000` was run later ([the measurements](measurements-at-0.1.1.md#the-control-plane)), and so were 2,000 faults of `chaos`: see below.
+`swell --hosts 120000` was run later ([the measurements](measurements-at-0.2.0.md#the-control-plane)), and so were 2,000 faults of `chaos`: see below.
 
 ## Three mends of the checkers
 

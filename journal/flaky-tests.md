@@ -47,13 +47,13 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 - **gunicorn's `--graceful-timeout 3` (7432d730): as strict.** No assertion or limit has changed. A stop signal that never came would still leave the old program running for all of the test's 30 s, and a request
   that the front had not let finish now has less time, not more. The fault is gunicorn's, but Fleetwave sets it off. With gunicorn alone, a signal to all of its processes got a worker killed by a signal in 465 of 520 stops,
   and a signal to the master alone in none of 520. The master logs that inside its handler of SIGCHLD, before it forgets the worker, which fits the account above. But the long wait itself came in none of those stops.
-  To signal every process is [documented](rules-in-0.1.1.md#how-a-program-is-contained), and is systemd's default too, and `drain` bounds the wait. So no promise is broken. There is no setting to signal only the first process.
+  To signal every process is [documented](rules-in-0.2.0.md#how-a-program-is-contained), and is systemd's default too, and `drain` bounds the wait. So no promise is broken. There is no setting to signal only the first process.
 - **The stuck host that catches up (539bc1a5) was not quite as strict, and has been tightened.** Both versions were run against relays with a planted fault. Both catch one that blocks on the stuck host, and one that queues every goal for it.
   But only the old one caught a relay that waits a second for the stuck host at each goal, since the hang-up after 24 s had also bounded the whole delay. The test now sends each goal through a second relay too, which has no stuck host.
   The first may take twice as long, plus 12 s. That catches all three, and a wait of 0.7 s, as the old test does. It passed 20 runs, 20 with the race detector, and four of those at once on one core.
   The author of 539bc1a5 read that change, and finds it as strict as the first version: it keeps every check, and allows less delay wherever the goals alone take under 6 s.
 
-## Runs of CI that failed for the machine's sake, after 0.1.1
+## Runs of CI that failed for the machine's sake, after 0.2.0
 
 - A whole run of `82e5a06d` was started while the lab's tests were still running, and just after several GB had been deleted from a disk that discards. The load was over 400. Twenty
   tests and subtests of the one run and seven of the other failed, all but their parents within 90 s. Those that were read had fleets with no leader, or commands and verdicts that came late. Whether the processors or the disk
@@ -65,34 +65,3 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
   no poll sees the first run's failure. It and `compare-canaries.txtar` now forbid the word everywhere but in that phrase.
 - `TestOneTeamCanNeitherShipNorReadAnothersService` failed once under the race detector, at a load of 160. It asked a relay with a single attempt, which allows 1.5 s for the handshake, and so
   timed the machine by accident. It now tries again as a real client does, and still demands a refusal.
-
-## `TestOnRealSocketsAndDisks` under the race detector
-
-It failed twice in two runs of CI, at loads of 500 and 130: no leader lasted long enough to make the first entry durable. Its log has gaps of up to 15 s in which none of its three controllers did anything.
-It ran in real time beside fifteen tests in virtual time, in one process, and those never wait. By itself, under the detector and at a load of 135, it took 9 to 12 s in three runs. It is no longer parallel. Its limits and steps are the same.
-
-## Three tests that wait for reverts
-
-At a load of 500, `three-culprits-in-a-row`, `TestOnlyTheBadCommitIsBlamedAmidIncidents` and `TestCulpritsAreRevertedOnRealProcesses` each failed once. The first one's record shows rounds coming one after another until its 120 s were over.
-The other two probably lost the race with the scenario's own fix. Nothing was changed. A revert among several culprits takes many rounds in series, and that is what should be shortened.
-By itself the first takes 77 to 82 s, and among the other scenarios of CI it took 99 s. The other two passed on an idle machine.
-
-## `TestAnOrderIsRefusedInAnotherStateThanThePageShowed`
-
-It failed once in four runs: a late thaw from the dashboard ended a newer freeze. The cause, found by reading, is the product's. Problems and statuses reach the page apart, so a problem's button
-could be made from a status that had no freeze yet, and then named none. The button now waits for that status.
-
-## Three failures in one run at 23a09714
-
-- **`incremental`** got a clean build where it waits for a warm one. The linter had made its virtual environment in `bin/tools` half a second earlier. That folder is on the `PATH`, so the builder rightly took it for new tools. The linter now has a folder of its own.
-- **`TestAHostWhoseDiskTakesNoWritesRollsBackAndRestartsItsProgram`** found a note that was one goal behind. The first guess was a slow sync, and notes are no longer synced. But a goal that came between two failed saves was acted on with no note at all. The host now writes one first.
-- **`balancer`,** under the race detector, had 11 of 673 requests answered with 503. It was a bug: [a turn ended before HAProxy had found its host in DNS again](balancers.md#a-host-that-was-not-back-in-time).
-
-## A hunt before 0.2.0
-
-The packages that play in real time ran over and over on eight cores of their own. In half of the scripts a quarter of the commands were delayed by up to 2.5 s, and in the others half of the nodes had a low priority.
-
-- **`what-is-wrong-now`** had failed in CI, and failed again in one of 24 copies. A bug: [an outage was shown as a fault of age](faults-that-need-hours.md).
-- **`incremental`** never saw its canaries pass. A bug: a build that awaited its confirmation was tried again and again, with a restart each time, and the script had only ever passed by looking between two runs. Such a build now gets one run.
-
-`.ci/run` now gives a low priority to the linters and to the packages that play in virtual time, and plays fewer scenarios from outside at once. No test has changed for that.

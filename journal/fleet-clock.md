@@ -42,9 +42,3 @@ is not behind by just about the time that was lost.
 make that rare, a leader that can reach no store ticks twice a second, and decides nothing but the deadline unless one of
 those ticks has just become durable. The window that remains is the last store and the spare controller both going within
 that second.
-
-**A restarted controller lost the quiet time.** It went on from the last entry, so each election that it won could take 15 s off a running rollout's clock.
-The slack covers four, and nothing limited them to four. On three real controllers, with both followers restarted after 10 quiet seconds and the leader then killed, the clock counted 1.7 s of 12.0.
-Its peers already tell it bounds on the last leader's clock, for the case of lost entries. A new leader now starts from the lower bound if that is later than its own estimate, and the same run counted 11.3 s of 11.7.
-The lower bound is never ahead, so no bake is shortened. More frequent ticks would only have made each loss smaller.
-My first measurement read the time from the status of a fleet with no service. That is the controller's uptime, and showed a loss with the mend too.

@@ -4,7 +4,7 @@
 
 nginx served 137,000 requests a second directly, 45,000 behind the `tcp` front and 29,000 behind `http`. Only `inherit` was free, and
 it needs a program that is written for it. The aims were a front for unchanged programs that costs 10% at most, and an `http` front
-at half of HAProxy's speed. `BenchmarkThroughput` measures both, and [the measurements](measurements-at-0.1.1.md#fronts) has the present figures.
+at half of HAProxy's speed. `BenchmarkThroughput` measures both, and [the measurements](measurements-at-0.2.0.md#fronts) has the present figures.
 
 ## Steering in the kernel
 

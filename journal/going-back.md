@@ -27,7 +27,7 @@ waits for `keep` too. A service that the backup has as deleted keeps its old epo
 **Labels** are part of the directory and not of a goal, so at first they still went back, and moved a host between services. Believing any certificate would let a thief get back a label, and with it
 secrets. Its time of issue would have needed clocks, and a list of the hosts that have been relabelled since. So a certificate now has the version of the record that gave it its labels. Only a lost order leaves that above the record's own.
 
-**What is left.** A host that version 0.1.1 relabelled after the backup has no such version, and goes back. A secret that
+**What is left.** A host that version 0.2.0 relabelled after the backup has no such version, and goes back. A secret that
 was set after the backup exists only on the hosts, and `keep` names it.
 
 ## Builds by age
@@ -89,10 +89,4 @@ After the fixes above, `explore --seeds 200 --with going-back,settings` had 144 
 
 On a small real fleet, two rotations, `rollback --secret`, its repeat, `secret delete`, `thaw` and a `--to` that names nothing gave the right answers. Retention by age and the thaw after a hotfix were only read, and nothing was found.
 
-Read, and [mended later](misleading-messages.md): `keep --recorded` and `keep --build` leave `LastSequence` below that of the lost release which hosts run. `rollback --stop-first` goes by that sequence, so it may not reach such a program.
-
-## A rolled-back secret that came back: the checker's fault
-
-`explore --with lost-hosts,going-back --seed 7400716` found a goal with a secret that had been rolled back. The guess was an entry that was never committed. In fact it was committed, at 733.800 s,
-and the same election lost it, since it was not yet durable. No leader had shown it, answered its order or published its goal. The operator's repeat of the order takes effect at 738.390 s.
-The checker now forgets a rollback that is lost before anybody could have seen it. One whose goal was published or shown must still hold.
+Read, and neither tried nor mended: `keep --recorded` and `keep --build` leave `LastSequence` below that of the lost release which hosts run. `rollback --stop-first` goes by that sequence, so it may not reach such a program.

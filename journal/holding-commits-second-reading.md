@@ -42,7 +42,7 @@ Most came from an order or a force push meeting a hold. The explorer gives no or
 | A commit is freed while the head is bad. | The train stopped for good. | What returned was suspected, cleared and suspected again. |
 | A bad commit with a dependant is freed. | The same. | The dependant was suspected, and had no control. |
 | An outage fails a sound commit's first rounds, and a commit that needs it is bad. | The sound commit was reverted. | It had only one round without its dependants, however early. Now one follows the loss that decides the revert. |
-| A commit that was held unbuilt is freed, and conflicts with a held one. | No freed commit returned. | The conflict showed in a later tree, and was put down to nobody. Now the returning commits are halved to find it. |
+| A commit that was held unbuilt is freed, and conflicts with a held one. | No freed commit returns. **Open, as J1.** | The conflict shows in a later tree, and is put down to nobody. |
 | A commit ships before one that it lacked. | Its round compared unequal trees (explorer, seed 7310009). | Its parent had a commit that it lacked. |
 
 The dropped revert and the freed commits were found by a throwaway generator over the table's `world`: up to fourteen random merges, orders, reverts,
@@ -51,26 +51,3 @@ seconds of one core. Five failed before the mends, and three of 200 after the fi
 
 Wrong guesses: that a bad commit which mends a build is never reverted where commits are held, and that a fix which git ties to its culprit is hidden
 by one short outage. Neither is so.
-
-## What 2,000 new seeds of `explore` found
-
-Seeds 2,000,000 to 2,001,999, half of them with the feature `holding`, had 11 violations. The first 120 new seeds had shown none.
-
-| Seeds | Cause | Mend |
-|---|---|---|
-| 2000252 and five more (three of them unread, with the same message) | A force push that cuts the branch short queues its head again, and the new record had no hold. So a commit shipped that an operator held. | The order is carried over. |
-| 2000924 | A commit failed to build once, and no host could run its parent, so it had no control. Later commits failed, and could not be suspects while it was one. Nothing shipped again. | A round of builds alone may use such a parent. |
-| 2000078 | A bad commit was reverted before any rollout had tried it alone. It left the line, so its child seemed to follow a success, and was named. | Nobody is named whose tree has another new commit. |
-| 2000486 | Both rounds had their control on one host. Two sick canaries could so have convicted a sound commit. | The second round takes the group in which the suspect has just failed. |
-| 2001821 | A commit lost its hold in a rollout that failed, and then returned without what its trailer names. | Declared needs are read again. |
-| 2001029 | The model's fault: `Depends-On: commit-1` also matched `commit-17`. | With `holding`, ids have three digits. |
-
-The first three have a test that fails without the mend. For the next two only the seed was played again, on its own commit with the mend added.
-
-The next 3,000 seeds ran on the code as it changed, and had nine more. Four were of the first row's kind, on builds without its mend. None of the 5,000 was about the log of records.
-
-| Seeds | Cause | Mend |
-|---|---|---|
-| 2003497 | A freed commit returned in its grandchild's tree and failed in a wave, and the grandchild was named. | As for 2000078, with a test. |
-| 2004394 and two with its message | The checker's fault: an operator had shipped the held commit by hand, which ends the hold. | The checker knows that. |
-| 2003927, with `holding,going-back,sick-canary`, at 5735f159 | A revert had the very bytes that every stage had run. An operator rolled back its rollout in the second stage, and the last stage kept the build, having no other. The checker excuses that only for a verdict. | The product's fault. The order was `rollback --to`, which lacked the refusal of [X41](bugs/X41-a-rollback-left-a-stage-on-the-release.md): it was reported as done, and barred nothing. Both orders now share that check, which a new secret no longer gets past. |

@@ -1,6 +1,6 @@
 # Holding commits
 
-Until 0.1.1 nothing after a bad commit shipped until that was fixed or reverted. So one decision had two jobs. It had to be quick, because
+Until 0.2.0 nothing after a bad commit shipped until that was fixed or reverted. So one decision had two jobs. It had to be quick, because
 everybody waited for it, and sure, because a revert undoes somebody's work. Each wrong revert added a rule to make it surer (head starts,
 proofs of order, searches for a fix, last chances), and each rule made it slower or opened another gap.
 
@@ -17,9 +17,7 @@ trial, `rollout` deals hosts to a round, and builders make trees by undoing comm
   a broken builder and an outage, since each fails the control.
 - **Later rounds use the newest passed tree,** so every later commit is tried as a fix without a search.
 - **A freed commit returns at the head,** so that no tree which has overtaken it is built again.
-- **A hold bars nothing, and a conviction does.** On a quiet branch a freed commit's tree has the very hash that failed. At first nothing was barred at all,
-  which broke P5. Now the verdict on which a revert is made or proposed bars the commit's own build and that of its last round. The judge takes such a bar for a
-  failure on canaries: as a failed wave it would hide every later fault.
+- **A trial bars nothing.** On a quiet branch a freed commit's tree has the very hash that failed.
 - **Guards** stop the train instead: for `in_order` paths, a possible fix for a rollback, and a revert of something that has shipped.
 
 Rejected: resuming a wave that canaries have cleared, which flips a large fleet to and fro, and landing a reverted commit again by itself,
@@ -40,37 +38,23 @@ which can run a migration twice. `rollout.TestHistoriesOfHeldCommits` has the hi
 ## Figures
 
 `fleetwave-lab sim scenarios/bad-day.yaml`, seed 1, from merge to healthy: p50 31 s and p99 46 s, against a floor of 30 s. All six bad commits
-were held and no other, and their fixes came before any revert.
+were held and no other, and their fixes came before any revert. 52 of the uploads were whole builds, which has not been looked into.
 
-52 of the uploads sent over half of a build. By reading, that comes from the lab's programs. Each edit is made at offsets in the bytes that the earlier ones left, so without one commit every later
-edit lands elsewhere, and the simulator counts two trees as differing by all the edits since they parted. An edit is 1% on this day, so a round's tree and a freed commit's, 40 commits on, are 80 edits from the base.
-A real tree that lacks one commit differs by that commit. So the lab overstates what holds and probes cost in bytes. It has been left so.
-
-Real processes on 32 idle cores (AMD EPYC), in turn with 0.1.1. The day is `bad-day` cut to 105 commits, of which 14 crashes at its start, 38 does not build and 61 crashes after 3 s.
+Real processes on 32 idle cores (AMD EPYC), in turn with 0.2.0. The day is `bad-day` cut to 105 commits, of which 14 crashes at its start, 38 does not build and 61 crashes after 3 s.
 The seeds 7101 to 7103 had not been used before. The whole day has not been timed on real processes.
 
 | | p50, s | p99, s | Bad commits |
 |---|---|---|---|
-| 0.1.1 | stopped, 41.5, 40.3 | stopped, 62.2, 59.5 | All three reverted |
+| 0.2.0 | stopped, 41.5, 40.3 | stopped, 62.2, 59.5 | All three reverted |
 | `31fb9b8a` | 31.8, 33.3, 33.2 | 44.4, 42.4, 43.5 | All three held, and fixed before any revert |
 
-The first run of 0.1.1 was stopped at a limit of 330 s, and its output was not kept. No request failed in the others. Holding took 16 to 18 rollouts against 11 or 12, and the
+The first run of 0.2.0 was stopped at a limit of 330 s, and its output was not kept. No request failed in the others. Holding took 16 to 18 rollouts against 11 or 12, and the
 whole run 1.3 times the processor time.
 
 ## What is left
 
 - Where no commit may be held, a bad one whose parent does not build is not named (X31).
-- Hosts still answer the dated challenges of 0.1.1, which no newer controller asks.
+- Hosts still answer the dated challenges of 0.2.0, which no newer controller asks.
 - Each event walks all waiting commits.
-- A revert can take much longer than `revert_after` while several commits are held. Each needs two losses that reach its last possible fix, a round with each later held commit, one of the whole branch,
-  and the revert of the one before it. With nine faults that stay for half an hour, and builds of 30 s, the reverts came 16 to 28 minutes after the merges. See [quicker reverts](quicker-reverts.md).
-
-Of the 25 known ways to blame wrongly or late:
-
-| | |
-|---|---|
-| Gone | T4, X9, X96, S8, X180, and all but the remainders of T5 and X135 that `docs/GUARANTEES.md` lists |
-| Can still revert a sound commit | S16, X72, X73 |
-| Can still bar a sound build, and no rule can tell | T3, T11, X5, X50, X70, X71 |
-| Still delay or mislead | H18, T20, T27, X31, X122 |
-| No longer in `knownbugs`, and not played again here | T12, N5, X74, X171, X185 |
+- A conviction bars no build, since losing on canaries should bar nothing. P5, as it was agreed, still says that a trial's conviction does. One of the two must change.
+- Trees are not pushed as branches, so a team's own CI cannot build them.

@@ -44,7 +44,7 @@ On real processes (`rollback-in-the-way.txtar`), the program stayed while the ea
 
 ## Cost
 
-A healthy bad build that holds a lock on every host serves until somebody gives the order. Two hosts run a second program for a moment. Agents of 0.1.1 still guess, and no longer have the
+A healthy bad build that holds a lock on every host serves until somebody gives the order. Two hosts run a second program for a moment. Agents of 0.2.0 still guess, and no longer have the
 leader's turns or its incident to hold them back, so they should be upgraded soon after the controllers.
 
 `explore` had allowed a stop after half of the deadline. It now asks for an order, or for another host's start that began after the failure and is under a minute old.

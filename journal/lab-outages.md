@@ -35,10 +35,10 @@ deadline. One of the hosts had been through an outage two minutes before, still 
 ## After: the same day with trials
 
 Seeds 1 to 3 ran at `4565722`, and again at `050e688`. All six runs named and reverted the three bad commits and no other, and shipped every sound one
-([the measurements](measurements-at-0.1.1.md#on-a-day-of-outages)). The p99 was 115 to 179 s, where the old judge's was 82 s, though on a less busy machine.
+([the measurements](measurements-at-0.2.0.md#on-a-day-of-outages)). The p99 was 115 to 179 s, where the old judge's was 82 s, though on a less busy machine.
 
 Each run barred one to four sound builds, all while starts flapped. A build fails on two hosts, the outage lifts, and the stable release then starts there. No trial
-precedes a bar, so this is the case that [the manual](rules-in-0.1.1.md#a-sound-build-or-commit-can-be-blamed) describes.
+precedes a bar, so this is the case that [the manual](rules-in-0.2.0.md#a-sound-build-or-commit-can-be-blamed) describes.
 
 Seed 3 failed the checker at `4565722`, because a canary run had failed a sound build. The lab had killed that program 0.3 s after its start, before it had logged its first
 line. So the history had no process for the kill to excuse. The commit was neither named nor barred, and `b02776a` taught the checker the case.

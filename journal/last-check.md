@@ -78,7 +78,7 @@ short of 99.5%. All that it did find is within what [GUARANTEES.md](../docs/GUAR
 
 ### Not checked then
 
-- The other files in `scenarios/`, which [the measurements](measurements-at-0.1.1.md) and [the measurements](measurements-at-0.1.1.md) measure.
+- The other files in `scenarios/`, which [the measurements](measurements-at-0.2.0.md) and [the measurements](measurements-at-0.2.0.md) measure.
 - Fleets over 200 hosts, separate machines, and any speed. The attacks run with no faults beside them.
 - That a rollback downloads nothing; that a dead shipper's drafts are removed; that a status is as old as it says.
 - Under faults: retiring a host or a store; overruling with an old disk; restoring from a log that lags; a node that
@@ -103,7 +103,7 @@ The cases found about twenty defects over three rounds, and reviewers of the fix
 | `make planted` | `5189706` | 33 of 33 caught. |
 | `.ci/run` in a clean clone, five times in a row | `5189706` | All passed, in nine minutes each. **A sixth run failed;** see below. |
 
-The eleven are in [the manual](rules-in-0.1.1.md#known-failures) or [the manual](rules-in-0.1.1.md#who-is-blamed). The worst are a broken package, which gets one sound commit reverted, and a host with a
+The eleven are in [the manual](rules-in-0.2.0.md#known-failures) or [the manual](rules-in-0.2.0.md#who-is-blamed). The worst are a broken package, which gets one sound commit reverted, and a host with a
 read-only disk, which ignores a rollback. In three, a program that meets an outage only after it is ready gets a sound build barred.
 
 **Five green runs did not show that nothing fails now and then.** The sixth failed two tests, and both were races in the product. A stranger's connection could be evicted

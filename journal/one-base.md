@@ -21,7 +21,7 @@ It also deletes code: the builders' kept outputs, each group's base, and the sto
 
 On real processes, `heavy-day` at a quarter of its size and on six cores had a p99 of 140 s at `9f67a15`, and 72 to 78 s with one base. A build was ready 1 s after it
 was built, where it had taken 8 s. We expected the old design to collapse in that run, as it had on six cores before, and it did not
-([the measurements](measurements-at-0.1.1.md#short-of-processors)). So nothing has yet tried the new design under the load that broke the old.
+([the measurements](measurements-at-0.2.0.md#short-of-processors)). So nothing has yet tried the new design under the load that broke the old.
 
 ## The price
 

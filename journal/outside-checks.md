@@ -370,93 +370,15 @@ each with a test and a file here that says it is open. Some omissions were mende
 
 ## After the log of records
 
-A model that had written none of the changes played each of the 35 scenarios of `check/fleet` that CI left out, and the four upgrades of `check/trains`, with 0.1.1 as the previous version.
+A model that had written none of the changes played each of the 35 scenarios of `check/fleet` that CI left out, and the four upgrades of `check/trains`, with 0.2.0 as the previous version.
 The binaries were from 8bbe2744 to bdc685bd, and the seeds from 8101 to 8105. Other work kept the 32 cores at a load of up to 360. The random scenarios lasted three minutes.
 
-Five of the new or rewritten scenarios failed their first runs, for [two faults of the product and some of the judge](replaced-tests-after-0.1.1.md#what-the-new-scenarios-found), and passed once those were mended. Of the others:
+Five of the new or rewritten scenarios failed their first runs, for [two faults of the product and some of the judge](replaced-tests-after-0.2.0.md#what-the-new-scenarios-found), and passed once those were mended. Of the others:
 
 | Scenario | What happened |
 |---|---|
 | `rollback-without-stores` | It fails as before, on [F4](bugs/F4-no-rollback-without-stores.md). |
 | `comparisons` | A build that a command rejects was stalled, and not barred. It followed a bad build, and a command is now taken to look back 15 minutes. The scenario now states `looks_back: 0`, and passes with the same expectations. |
-| `new-version-in-a-trial` | It could not be staged, since 0.1.1 has no `revert_after`. It passes now that its file gains the key after the upgrade. |
+| `new-version-in-a-trial` | It could not be staged, since 0.2.0 has no `revert_after`. It passes now that its file gains the key after the upgrade. |
 
 The rest passed at the first try.
-
-## With reboots, outages, mirrors and frozen builds
-
-A model that had written none of the changes played CI's scenarios at c398a1c0 with seed 1, and 53 others at 00ff9db6 with seed 7 and 0.1.1 as the previous version.
-Other work kept the 32 cores at a load of 100 to 300. `mixed` lasted four minutes.
-
-    FAIL: 7 violations in 3 of 116 scenarios, 1 conflicts, 0 harness errors; 560 rollouts, 633 faults, 491 orders, 5562 starts, 185894 requests
-    FAIL: 6 violations in 3 of 53 scenarios, 0 conflicts, 0 harness errors; 499 rollouts, 848 faults, 762 orders, 4420 starts, 196817 requests
-
-Five of those six were faults of the judges, which are mended: `restore-changes-no-host`, `careless-pull`, `new-version-in-a-trial`, and both of `new-version`.
-In `permits`, the four nodes that were frozen all died in one instant, without a word. The shell that had started the run ended just then, which is the likely cause but was not shown.
-It passed on a later binary, and the record now has a node's exit status.
-
-The first runs of the new scenarios found these in the product:
-
-| Scenario | What happened | Since |
-|---|---|---|
-| `build-takes-hosts-down` | A build halted its first wave 3 s into a bake of 8 s. Silence takes 6 s to show, so the next wave opened, and every host went down. | Mended: a wave opens only on proofs that are newer than its bake. |
-| `bakes-that-were-not-served` | A host failed after its bake and came back with an old disk, while the leader died. The rollout succeeded on the old bake. | Mended: such failures go into the log. |
-| `lead-moves-on-order` | A hand-over that another controller won exited with 1, which says that no order was sent. | Mended: it exits with 5. |
-| `commits-on-a-late-fault` | A leader that was one second old shipped a commit to every host, with the fault that they had all just given up on. | A race: a second play, and one without the failover, passed. Mended in 07ad2555. |
-| `reboots-in-turn` | With six hosts, two lost power twice in one rollout, and a sound build was barred. That is [X5](bugs/X5-one-host-went-down-twice.md). A reboot had made the first wave bake again, as it does on purpose under 20 hosts. | The scenario has twelve hosts, at the same rate of reboots. |
-| `checkouts-are-exact` | It passed, but after a power cut a builder needed up to 30 s to replace a mirror that it had just made. | |
-
-`failing-lines` and `any-two-regions` failed on binaries from before their features, and pass on later ones. The two of frozen builds, `only-clean-builds-ship` and
-`status-names-what-is-wrong` first failed for mistakes of their own. The others passed at the first try.
-
-After probes had landed, a run of all the trains with seed 11 was given more threads than its cgroup allowed, at a load of 1,100. It was stopped early. Of its first 26 scenarios, 18 had failed requests,
-while forks were failing, and none broke another rule. Twelve scenarios, chosen for holds and probes, then passed with that seed within the limit. The others were not played again.
-
-CI's first run of the merged list shared the machine with other work, and took 414 s. `shared-files` failed for [the new checkouts](replaced-tests-after-0.1.1.md).
-`three-culprits-in-a-row` missed its 120 s: the sound commit was live, and one culprit of three was reverted. Its rounds kept coming, but took about 20 s each. It had passed four runs before, and its limit stays.
-
-### A second reading of the checker's own replacements
-
-Somebody else read them, and ran nothing. Only the last row has been acted on.
-
-| Change | What now passes, and should not |
-|---|---|
-| `has_served_a_bake` | A rebooted host whose program starts and never gets ready. A power cut that the build caused after its bake. |
-| `wrongly_uncounted` | A host that a rule drops, within its cap, before the rule's time is over. |
-| `goal_is_lost` | A wrong return to an older build in the last second before `given-up`. |
-| `allCount` is dropped from the records of upgrades | A wrong `allCount` after the upgrade. |
-| `shared-files` states `plain_checkout` | A stale output that only the default overlay causes. |
-| `reboots-in-turn` went from 6 hosts to 12 | X5. That changed a workload after it had failed. The first form is back, as `reboots-in-turn-on-six`, and can fail while X5 is open. |
-
-All but the last have since been [tightened](replaced-tests-after-0.1.1.md#the-weaker-rules-tightened).
-
-## A stack of services
-
-A model that wrote none of the product listed D124 to D146, and wrote [a third suite](../check/stack). The other two assume one service, called `app`, in nearly every rule.
-So this one has its own program and rules, and borrows the machines and faults of `fleet`. Every record that passes is doctored, since most of its rules have nothing to say in most scenarios.
-
-Its 28 scenarios were first played between d1925c41 and 44deed74, on about three cores of a machine at a load of 120 to 470. No first run showed a broken promise. Six failed, each for a mistake of the scenario:
-
-| Scenario | It expected | The product, rightly |
-|---|---|---|
-| `each-its-own-processor`, `hotfix-through-faults` | An amd64 program behind `sh -c` to pass for arm64 | Refused it. The program now stays outside the build. |
-| `last-replica-stays` | Other shards to get a commit while one replica must wait | Started no rollout that could not succeed. The replicas now die during one. |
-| `migration-is-not-repeated` | A commit to ship with two hosts of three drained | Waited. `what-waits-says-so` now wants that. |
-| `chain-through-faults` | A second bare `rollback` soon after a first | Asked for `--rollout`. |
-| `backend-is-pinned-back` | A hotfix that lacks a commit which the frontend has | Refused it, and named the rollback to use. |
-
-The three that CI plays passed five seeds each at c0b6a545. D126, D138 and D145 have no judge from outside, and nor have DNS, stages in a chain, and a real arm64 machine.
-
-Three things showed beside it:
-
-- **A host can count a loss against a build that it never started.** Seed 124 of `explore --with lost-hosts`, at 94004547, was the one failure in 150. A host saves that its candidate is running before it waits for the permit.
-  Under `stop-first` nothing serves meanwhile, so the next agent takes any interruption of that wait for a first loss. One power cut then failed a sound commit's canary run.
-  At 3a2d5a79 the seed plays differently and passes, with no change to that rule.
-- **`new-version` failed D74,** because `lives` differed between leaders. A leader times releases by itself, so one figure went from 182 s to 131 s, and then away. That is a lower bound, and no decision.
-  Views now keep only the lives that have failed. That loosens a rule, and its author is its only reader so far.
-- **`reboots-in-turn` failed D23** at 3a2d5a79, with seed 3, and not for the load. The first wave was the six hosts whose turns came next, so their reboots drew [a retest](served-bakes.md). The last was at 46 s,
-  and the retest was to last until 102 s. At 97 s their second turns began, and [X5](bugs/X5-one-host-went-down-twice.md) barred the sound build. So the retest widens that bug. The scenario is unchanged, and was not played again.
-
-At 3a2d5a79, nine scenarios of the new suite were played again, six of them with new seeds. **`last-replica-stays` broke D124, with seed 4.** An excluded replica returned from a power cut in the last wave, and was assigned
-the candidate while it served nothing. It first brought the stable build up and passed its readiness path, and then stopped that in another replica's turn. So two of three were down for 0.4 s under `per: {shard: 1}`.
-The third was up, as `keep` asks. `new-version` passed at that commit.

@@ -43,7 +43,7 @@ GitHub allows 500 calls an hour that create content. Whether statuses count is n
 | For another processor | Refused, unless `--platform` or `source.platform` names it. | Asking the hosts: a service may have none yet, or both kinds. |
 | An index with amd64 and amd64/v3 | The lowest variant, from a registry too, where the library took the first. | |
 | A user id above 65535 | It becomes 65534, as its files already did. | Wider id ranges would renumber the data of running services. |
-| A name in Latin-1 | The build has a stand-in, and the host renames it in the attribute layer, with a redirect and a whiteout. An agent of 0.1.1 shows the stand-in. | Leaving the file out is a silent change. Raw names in manifests would change what old agents can fetch. |
+| A name in Latin-1 | The build has a stand-in, and the host renames it in the attribute layer, with a redirect and a whiteout. An agent of 0.2.0 shows the stand-in. | Leaving the file out is a silent change. Raw names in manifests would change what old agents can fetch. |
 
 ## S3
 

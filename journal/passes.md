@@ -2,7 +2,7 @@
 
 A relink of 4 GB moved 1% of its bytes and took as long as a fresh build. A one-line change to a program of 43,000 files took
 longer than its first ship. This entry follows a build from its builder to a host's disk. The present figures are in
-[The measurements](measurements-at-0.1.1.md#everyday-builds). Those here are single runs on a busy machine, unless they say otherwise.
+[The measurements](measurements-at-0.2.0.md#everyday-builds). Those here are single runs on a busy machine, unless they say otherwise.
 
 ## A builder sends a delta
 

@@ -1,7 +1,7 @@
 # Performance, as measured before the restructuring
 
 This is the full record of the measurements that were made before the [restructuring](restructuring.md). "Now" and "this
-version" mean the commits that it names. [The measurements](measurements-at-0.1.1.md) has the latest figure of each kind.
+version" mean the commits that it names. [The measurements](measurements-at-0.2.0.md) has the latest figure of each kind.
 
 With TLS and verification on, a new build reaches 144 hosts in nine regions in 1.18 times the floor, the least time that
 the links allow. libtorrent takes 1.73 on the same network, and 1.56 to 1.67 in a better-tuned early experiment. After a

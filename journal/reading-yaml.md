@@ -47,4 +47,4 @@ In the API a bake of zero looks like none at all.
 ## A second reader
 
 Ten files with awkward values went to `apply` of both versions: numbers with leading zeros, dates, `<<` and `=` as values, `?` and `:` inside braces, CRLF in block text, tabs, emoji and no final newline.
-None that 0.1.1 accepted is now refused, and three that it refused are accepted. For the six that both accept, `plan` with the new command shows no change to the `run` that the old one had applied.
+None that 0.2.0 accepted is now refused, and three that it refused are accepted. For the six that both accept, `plan` with the new command shows no change to the `run` that the old one had applied.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every replica evaluated each command again. So a rule could change only if its old form was kept for the entries already written: the step from 0.1.0 to 0.1.1
+Every replica evaluated each command again. So a rule could change only if its old form was kept for the entries already written: the step from 0.1.0 to 0.2.0
 froze 7,160 lines as `control/legacy`, and stopped old controllers in the middle of an upgrade. Nearly all the planned work changes rules, and the next frozen copy
 would have had over 8,000 lines. A panic in a rule also stopped every replica, at every replay.
 
@@ -50,7 +50,7 @@ The rules change messages in place. Encoding a whole service after each command 
 Sparing the allocation of a list that has not changed was part of the second step, and showed no gain above the noise. Nearly all of a tick is reflection over 50,000 audit records and
 receipts. At Corvane's rate of about one entry a second that is under 1% of a core, so it was left. With many busy services it will be the first thing to mend.
 
-`explore --seeds 30` took 49 s of processor time, against 51 s at 0.1.1. One evaluation and four decodings cost what four evaluations did.
+`explore --seeds 30` took 49 s of processor time, against 51 s at 0.2.0. One evaluation and four decodings cost what four evaluations did.
 
 ### Running ahead
 
@@ -88,9 +88,9 @@ voter has said that it supports them. While a voter is down, then, the version d
 |---|---|
 | Keep the old rules in a module of their own | 15,000 lines of rules and 26,000 of generated messages stay in the repository. |
 | The old program prints each state, and the new one encodes it | Up to 4,096 states of 78 MB. |
-| **The source of 0.1.1 from git, with `records`, `schema` and 300 lines laid over it** | Taken. A copy without history builds all but the tool. |
+| **The source of 0.2.0 from git, with `records`, `schema` and 300 lines laid over it** | Taken. A copy without history builds all but the tool. |
 
-- Backups keep their format, an `api.Snapshot`. So a backup of 0.1.0 or 0.1.1 is restored with no tool.
+- Backups keep their format, an `api.Snapshot`. So a backup of 0.1.0 or 0.2.0 is restored with no tool.
 - Translated batches have no guards, since 0.1.0 did change an ending. The first term adds them. A goal that already assigns a barred build is tolerated until it stops doing so.
 - Entries that a snapshot covers are dropped, as there is no state to apply them to.
 - Raft's requests have a new first byte. So if controllers are upgraded one at a time after all, the two kinds ignore each other, and the larger group leads.
@@ -106,10 +106,10 @@ In both fixtures, every controller's translation agrees with the others' after e
 
 ## At 120,000 hosts
 
-`fleetwave-lab swell --hosts 120000 --phases leader` on 32 idle cores (AMD EPYC), in turn, three times each. The second column is `bab80a7b`, which also has other changes since 0.1.1.
-Every answer was right. Both end with `ok: false`, which stands for a missed target. Which one was not kept; 0.1.1 is known to miss the second in which a goal should spread.
+`fleetwave-lab swell --hosts 120000 --phases leader` on 32 idle cores (AMD EPYC), in turn, three times each. The second column is `bab80a7b`, which also has other changes since 0.2.0.
+Every answer was right. Both end with `ok: false`, which stands for a missed target. Which one was not kept; 0.2.0 is known to miss the second in which a goal should spread.
 
-| | 0.1.1 | Records | Ratio of medians |
+| | 0.2.0 | Records | Ratio of medians |
 |---|---|---|--:|
 | A rollout, s | 16.7, 16.2, 15.6 | 16.4, 16.0, 16.2 | 1.00 |
 | A dead leader makes it longer by, s | 4.0, 4.0, 3.4 | 3.9, 3.5, 3.4 | 0.88 |
@@ -138,7 +138,7 @@ The first test of the full disk passed without the fix. Its limit was so low tha
 
 Tried, and nothing found:
 
-- **Five controllers of 0.1.1, upgraded one at a time after all,** each after `kill -9`, one with a snapshot of its own, while a client wrote. Then each was killed once more. All 316 acknowledged writes were there, writes went on after
+- **Five controllers of 0.2.0, upgraded one at a time after all,** each after `kill -9`, one with a snapshot of its own, while a client wrote. Then each was killed once more. All 316 acknowledged writes were there, writes went on after
   every step, and all five voted at the end. That fleet had no stores or hosts, and it was run once, by hand.
 - **By reading only:** a term's first command against each guard, with and without lost entries; a snapshot installed while a term ends; entries that a migration drops under a follower's snapshot; an intent in a log that the snapshot covers, which is taken to be open.
 

@@ -34,9 +34,3 @@ then repeated. The audit trail had no refused order, and every other exactly onc
 ## What `ship` believes
 
 Progress comes from a relay, which may be stale or stolen. The ending, and so the exit code, comes only from the leader.
-
-## Orders without a key
-
-`leave` was thought not to retry across a change of leader. It did, but the client knew an order only by its key. So a `leave` whose fate was unknown gave up after 6 s, where other orders have 24.
-Of the calls that commands make, `RegisterBuild` had the same fault. Both are now listed as orders. Enrolment has its own loop, and `restore` and `overrule` go to one controller, once, on purpose.
-With no key there is no receipt either, so a repeated `leave` could be denied as a stranger's before the member list had the revocation. The leader now answers that it is done.

@@ -1,7 +1,7 @@
 # Scale, as measured before the restructuring
 
 This is the full record of the measurements that were made before the [restructuring](restructuring.md). "Now" and "this
-version" mean the commits that it names. [The measurements](measurements-at-0.1.1.md) has the latest figure of each kind.
+version" mean the commits that it names. [The measurements](measurements-at-0.2.0.md) has the latest figure of each kind.
 
 ## The control plane under a large fleet
 

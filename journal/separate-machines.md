@@ -57,7 +57,7 @@ simulator. The machines confirmed the gain, from 1.22 to 1.11.
 ## A relink of 10 GB
 
 At 9f67a15 a relink that moved 0.8% of 10 GB took 92 s on hosts of one core, where the first ship took 197 s. The target is a third.
-[The measurements](measurements-at-0.1.1.md#10-gb-and-a-relink-of-it) has the run after the work on [chains](chains.md) and on the encoder: 68 s against 162 s on
+[The measurements](measurements-at-0.2.0.md#10-gb-and-a-relink-of-it) has the run after the work on [chains](chains.md) and on the encoder: 68 s against 162 s on
 hosts of one core, and 33 s against 117 s on hosts of four. The earlier run had 108 hosts and this one 16, so they compare only roughly.
 
 The shipper and the stores no longer matter: both stores had the relink after 9 to 14 s. The rest is the hosts', and one host of each
@@ -90,7 +90,7 @@ The driver could already play commits, but no scenario with canaries had been tr
 
 A rehearsal on 16 machines, with eight hosts to each core and 80 MB, kept every promise and reverted its three bad commits. But the two machines that I looked at were 95% busy
 in a transfer, which took 1.6 times the floor, and the median commit took 107 s. So `machines-day` has four hosts to a machine, and 50 MB.
-On its 252 machines it kept every promise at the first try ([the measurements](measurements-at-0.1.1.md#ships-commits-and-a-dead-leader-in-one-run)), and the median machine was 42% busy.
+On its 252 machines it kept every promise at the first try ([the measurements](measurements-at-0.2.0.md#ships-commits-and-a-dead-leader-in-one-run)), and the median machine was 42% busy.
 Stores sent 3.8 copies of each ship, against 2.4 to 2.7 on up to 64 machines. I have not looked into why.
 
 ## What was not measured

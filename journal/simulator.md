@@ -135,7 +135,7 @@ other's, so a build without a culprit looked nearly the same as one with it.
 | That run's `built_to_ready_s` | 0.34 | 0.69 | **Twice too slow,** for a reason that I did not find. |
 
 The whole of `heavy-day`, with today's design. Each figure is the median of seeds 1 to 3. The simulated runs are at `4565722`, and the real ones had a quiet machine
-([the measurements](measurements-at-0.1.1.md#with-large-builds-on-real-processes)).
+([the measurements](measurements-at-0.2.0.md#with-large-builds-on-real-processes)).
 
     bin/fleetwave-lab sim scenarios/heavy-day.yaml --seed 1 --out out/heavy
 

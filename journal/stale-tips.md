@@ -53,25 +53,3 @@ somebody has removed, perhaps in a hurry. That was once reported as a bug, and t
 It is a choice between promises, and taking it means replacing those checks.
 
 So a replica that every builder reads, and that is over 30 s behind, still takes back commits that are no reverts, fixes among them. And after a real force push back, such a replica shows the dropped commit as a new one.
-
-## The wider rule, taken
-
-A replica that was 45 s behind took every host back to older code. That is a wrong answer on a guess, and the other side of the choice is only a wait of which people are told. So an earlier tip now
-never drops a commit that is stable in any stage, or rolling out. The special case for reverts has gone. These count as new evidence:
-
-| Evidence | Why no replica can make it up |
-|---|---|
-| A commit that the head does not contain, and that was never dropped | The branch has never had it. |
-| `fleetwave rollback` | The commits are then not live, and the 30 s decide. |
-| Another `source.branch` | It is an order. Another *repository* is not enough, since a copy that is out of date looks the same. |
-
-`status`, `doctor` and the alert `FleetwaveSourceTrouble` say what to do. The report names the goal's epoch, so a rollout that starts between the look and the report voids it.
-
-**The trap** was a builder that cannot get the head, because the server has pruned it. It doubted *every* tip, and only the timer got it out, so under the new rule not even a new commit would have helped.
-Such a tip is now new if it contains the oldest known commit and the controllers have never heard of it, not even inside a merge. For a history that shares nothing with the known one, the new commit must name the head, as the suggested command does.
-Commit dates were considered, and rest on the author's clock.
-
-**What it costs.** After `git reset --hard HEAD~ && git push -f`, hosts keep the commit until somebody acts, and queued commits that the same push removed may still ship. After a rollback and a force push back, a replica can still show the
-dropped commit as new. Its build is barred by then.
-
-`git-history` and `force-push-with-publish` held Fleetwave to the opposite. They now require that hosts stay and that `status` says why, and then that a new commit, or a rollback, has the old effect.

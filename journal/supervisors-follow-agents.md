@@ -45,13 +45,3 @@ A service that *always* has a request of over 3 s under way still loses some at 
 |---|---|
 | Make the last pause half a drain long | No request would be cut. But one new stream would hold all new clients for 15 s by default, and for minutes with a long drain. |
 | Let the waiting successor pass new clients to the serving program, while the old supervisor stays in charge for one more drain | No pause and no cut, and a switch meanwhile could simply end the wait. It needs a proxy that runs without a supervisor's state, and a successor that says it can do this. It is the one to build. |
-
-## The successor stands in
-
-That was built (`standin.go`, `successor.go`). The successor starts first, makes a bare proxy from the record, and accepts from the sockets that it has inherited. Only then does the old supervisor stop
-accepting, and its drain begin. So every request that it has gets a whole `drain`, and no client waits. Clients of HTTP/2 get a GOAWAY with their next answer.
-
-- **A switch meanwhile** dismisses the stand-in. The old program's drain counts it as a client, and a further request on one of its connections goes to the new program.
-- **The agent's kill** was a second way to cut requests: its two drains ran on through a switch that had ended the attempt. They now begin again.
-- **Wrong guess:** that the successor could be started like any child. The supervisor takes an unknown child for an orphan of its only program, and would have signalled it with that.
-- **What is left:** a successor of 6f79f99f, after a rollback of the agent, cannot stand in, and gets the pauses above. And a connection that was idle, and begins a request late in the drain, is closed at the drain's end.

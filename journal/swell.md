@@ -1,6 +1,6 @@
 # 120,000 hosts on one machine: what broke
 
-`fleetwave-lab swell` runs real controllers and relays under the agent's real control code. [The measurements](measurements-at-0.1.1.md)
+`fleetwave-lab swell` runs real controllers and relays under the agent's real control code. [The measurements](measurements-at-0.2.0.md)
 has the figures, and this entry is how they came about. An *ask* is a request for a permit, a *summary* is what a relay
 tells the leader about its hosts, and a relay's *fan-in* is the number of its hosts. A *scout* is a host that the test
 runs at a high priority. The machine was often shared, so times from rehearsals are rough.

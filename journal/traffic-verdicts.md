@@ -32,7 +32,7 @@ minutes, and the whole fleet stalls for half a second about twice a minute. Add 
 
 The last version caught 500 of 500 builds with errors and 495 with a slow tail before the last wave, and 499 with errors in one region.
 It raised no alarm in 500 incidents that hit both arms. The constants were chosen on this model with these seeds, so its figures flatter
-them. They were not changed after the first run on real processes, whose figures are in [the measurements](measurements-at-0.1.1.md#verdicts-from-the-traffic).
+them. They were not changed after the first run on real processes, whose figures are in [the measurements](measurements-at-0.2.0.md#verdicts-from-the-traffic).
 
 The first guess was that hosts' own spells would cause the false alarms. All ten came from stalls of the whole fleet, and eight in the
 last wave, where there is no control. Many hosts with a little evidence each added up to certainty, though it was all one event.

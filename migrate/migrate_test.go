@@ -55,10 +55,7 @@ func unpack(t *testing.T, fixture string) (dir string, controllers []string) {
 	return dir, must(filepath.Glob(dir + "/fleet/data/controller-*"))
 }
 
-// fixtures returns those of the versions whose logs hold commands.
-func fixtures() []string {
-	return must(filepath.Glob("../cmd/fleetwave/testdata/released/0.1.*.tar.zst"))
-}
+func fixtures() []string { return must(filepath.Glob("../cmd/fleetwave/testdata/released/*.tar.zst")) }
 
 type storedLog struct {
 	snapshot []byte

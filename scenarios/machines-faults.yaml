@@ -1,4 +1,4 @@
-# For 16 separate machines: rollouts for the operator's faults to strike. journal/measurements-at-0.1.1.md lists those that were used.
+# For 16 separate machines: rollouts for the operator's faults to strike. journal/measurements-at-0.2.0.md lists those that were used.
 name: machines-faults
 seed: 1
 fleet:

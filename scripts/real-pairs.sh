@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Makes pairs of real programs in DIR, to give to `fleetwave-lab delta OLD NEW`. Needs Go, pip, and 3 GB of disk.
-# The scenario real-relink.yaml, beside this script, rolls the first pair out to a fleet.
 #
 #   go-old go-new                  a Go program of over 100 MB, before and after a one-line change
 #   go-old-packed go-new-packed    the same with Go's default, compressed debug sections

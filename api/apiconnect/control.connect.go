@@ -65,9 +65,6 @@ const (
 	ControlDeleteSecretProcedure = "/fleetwave.v1.Control/DeleteSecret"
 	// ControlRegisterBuildProcedure is the fully-qualified name of the Control's RegisterBuild RPC.
 	ControlRegisterBuildProcedure = "/fleetwave.v1.Control/RegisterBuild"
-	// ControlGetStoresToAvoidProcedure is the fully-qualified name of the Control's GetStoresToAvoid
-	// RPC.
-	ControlGetStoresToAvoidProcedure = "/fleetwave.v1.Control/GetStoresToAvoid"
 	// ControlGetBuildProcedure is the fully-qualified name of the Control's GetBuild RPC.
 	ControlGetBuildProcedure = "/fleetwave.v1.Control/GetBuild"
 	// ControlStartRolloutProcedure is the fully-qualified name of the Control's StartRollout RPC.
@@ -82,16 +79,8 @@ const (
 	ControlLiftBarProcedure = "/fleetwave.v1.Control/LiftBar"
 	// ControlSteerProcedure is the fully-qualified name of the Control's Steer RPC.
 	ControlSteerProcedure = "/fleetwave.v1.Control/Steer"
-	// ControlResolveProcedure is the fully-qualified name of the Control's Resolve RPC.
-	ControlResolveProcedure = "/fleetwave.v1.Control/Resolve"
 	// ControlApproveProcedure is the fully-qualified name of the Control's Approve RPC.
 	ControlApproveProcedure = "/fleetwave.v1.Control/Approve"
-	// ControlCreatePinProcedure is the fully-qualified name of the Control's CreatePin RPC.
-	ControlCreatePinProcedure = "/fleetwave.v1.Control/CreatePin"
-	// ControlUnpinProcedure is the fully-qualified name of the Control's Unpin RPC.
-	ControlUnpinProcedure = "/fleetwave.v1.Control/Unpin"
-	// ControlListPinsProcedure is the fully-qualified name of the Control's ListPins RPC.
-	ControlListPinsProcedure = "/fleetwave.v1.Control/ListPins"
 	// ControlGetCommitProcedure is the fully-qualified name of the Control's GetCommit RPC.
 	ControlGetCommitProcedure = "/fleetwave.v1.Control/GetCommit"
 	// ControlListCommitsProcedure is the fully-qualified name of the Control's ListCommits RPC.
@@ -108,8 +97,6 @@ const (
 	ControlPublishProcedure = "/fleetwave.v1.Control/Publish"
 	// ControlListHostsProcedure is the fully-qualified name of the Control's ListHosts RPC.
 	ControlListHostsProcedure = "/fleetwave.v1.Control/ListHosts"
-	// ControlListEndpointsProcedure is the fully-qualified name of the Control's ListEndpoints RPC.
-	ControlListEndpointsProcedure = "/fleetwave.v1.Control/ListEndpoints"
 	// ControlChangeNodeProcedure is the fully-qualified name of the Control's ChangeNode RPC.
 	ControlChangeNodeProcedure = "/fleetwave.v1.Control/ChangeNode"
 	// ControlCreateTokenProcedure is the fully-qualified name of the Control's CreateToken RPC.
@@ -124,14 +111,9 @@ const (
 	ControlSetLimitsProcedure = "/fleetwave.v1.Control/SetLimits"
 	// ControlListAuditProcedure is the fully-qualified name of the Control's ListAudit RPC.
 	ControlListAuditProcedure = "/fleetwave.v1.Control/ListAudit"
-	// ControlGetDeliveryReportProcedure is the fully-qualified name of the Control's GetDeliveryReport
-	// RPC.
-	ControlGetDeliveryReportProcedure = "/fleetwave.v1.Control/GetDeliveryReport"
 	// ControlChangeControllerProcedure is the fully-qualified name of the Control's ChangeController
 	// RPC.
 	ControlChangeControllerProcedure = "/fleetwave.v1.Control/ChangeController"
-	// ControlHandOverProcedure is the fully-qualified name of the Control's HandOver RPC.
-	ControlHandOverProcedure = "/fleetwave.v1.Control/HandOver"
 	// ControlBackupProcedure is the fully-qualified name of the Control's Backup RPC.
 	ControlBackupProcedure = "/fleetwave.v1.Control/Backup"
 	// ControlRotateKeysProcedure is the fully-qualified name of the Control's RotateKeys RPC.
@@ -197,8 +179,6 @@ type ControlClient interface {
 	DeleteSecret(context.Context, *api.DeleteSecretRequest) (*api.Done, error)
 	// Makes a build known, and returns the fleet's signature on its manifest. Stores take no build without it.
 	RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error)
-	// Publishers ask this while they upload a build or fetch a base, and leave a store that has become slow.
-	GetStoresToAvoid(context.Context, *api.GetStoresToAvoidRequest) (*api.GetStoresToAvoidResponse, error)
 	GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error)
 	// Accepted as soon as the build is registered, so that it spreads while it is still being stored.
 	StartRollout(context.Context, *api.StartRolloutRequest) (*api.Rollout, error)
@@ -210,14 +190,8 @@ type ControlClient interface {
 	// Lifts the bar on a build that an admin says was not at fault. The build runs again only through a new rollout.
 	LiftBar(context.Context, *api.LiftBarRequest) (*api.Done, error)
 	Steer(context.Context, *api.SteerRequest) (*api.Rollout, error)
-	// With run.once: says what is to follow a run that has failed, or whose outcome is unknown.
-	Resolve(context.Context, *api.ResolveRequest) (*api.Done, error)
 	// Approves a release that is waiting at a stage's gate. It answers with the release's success in the stage before.
 	Approve(context.Context, *api.ApproveRequest) (*api.Rollout, error)
-	// Has some hosts, or all, run a ref or a release until something happens. A ref needs the right to run unmerged code.
-	CreatePin(context.Context, *api.PinRequest) (*api.PinStatus, error)
-	Unpin(context.Context, *api.UnpinRequest) (*api.PinStatus, error)
-	ListPins(context.Context, *api.ListPinsRequest) (*api.ListPinsResponse, error)
 	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
 	ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error)
 	// Lists a service's latest canary runs, with the controls of trials and the probes of incidents, which no commit shows.
@@ -231,8 +205,6 @@ type ControlClient interface {
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
 	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
-	// For load balancers: the hosts to which a service's clients should be sent.
-	ListEndpoints(context.Context, *api.ListEndpointsRequest) (*api.ListEndpointsResponse, error)
 	ChangeNode(context.Context, *api.ChangeNodeRequest) (*api.Node, error)
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
 	// Revokes every enrolment token. Nodes that have already enrolled are not affected.
@@ -242,12 +214,8 @@ type ControlClient interface {
 	GetAccess(context.Context, *api.GetAccessRequest) (*api.GetAccessResponse, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
-	// Sums up what has been delivered, from daily sums that outlast the rollouts and commits themselves.
-	GetDeliveryReport(context.Context, *api.DeliveryReportRequest) (*api.DeliveryReport, error)
 	// Puts a controller in the member list, gives it a vote, or takes both away.
 	ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error)
-	// Has the leader make way for another controller. It answers once the order is on record and its term is over, which is before the election.
-	HandOver(context.Context, *api.HandOverRequest) (*api.Done, error)
 	// Streams a backup of everything that was confirmed before the call. It holds none of the fleet's keys in the clear.
 	Backup(context.Context, *api.BackupRequest) (*connect.ServerStreamForClient[api.BackupPart], error)
 	// Puts a new root and a new secret in use. The former ones stay trusted.
@@ -338,12 +306,6 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("RegisterBuild")),
 			connect.WithClientOptions(opts...),
 		),
-		getStoresToAvoid: connect.NewClient[api.GetStoresToAvoidRequest, api.GetStoresToAvoidResponse](
-			httpClient,
-			baseURL+ControlGetStoresToAvoidProcedure,
-			connect.WithSchema(controlMethods.ByName("GetStoresToAvoid")),
-			connect.WithClientOptions(opts...),
-		),
 		getBuild: connect.NewClient[api.GetBuildRequest, api.Build](
 			httpClient,
 			baseURL+ControlGetBuildProcedure,
@@ -386,34 +348,10 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("Steer")),
 			connect.WithClientOptions(opts...),
 		),
-		resolve: connect.NewClient[api.ResolveRequest, api.Done](
-			httpClient,
-			baseURL+ControlResolveProcedure,
-			connect.WithSchema(controlMethods.ByName("Resolve")),
-			connect.WithClientOptions(opts...),
-		),
 		approve: connect.NewClient[api.ApproveRequest, api.Rollout](
 			httpClient,
 			baseURL+ControlApproveProcedure,
 			connect.WithSchema(controlMethods.ByName("Approve")),
-			connect.WithClientOptions(opts...),
-		),
-		createPin: connect.NewClient[api.PinRequest, api.PinStatus](
-			httpClient,
-			baseURL+ControlCreatePinProcedure,
-			connect.WithSchema(controlMethods.ByName("CreatePin")),
-			connect.WithClientOptions(opts...),
-		),
-		unpin: connect.NewClient[api.UnpinRequest, api.PinStatus](
-			httpClient,
-			baseURL+ControlUnpinProcedure,
-			connect.WithSchema(controlMethods.ByName("Unpin")),
-			connect.WithClientOptions(opts...),
-		),
-		listPins: connect.NewClient[api.ListPinsRequest, api.ListPinsResponse](
-			httpClient,
-			baseURL+ControlListPinsProcedure,
-			connect.WithSchema(controlMethods.ByName("ListPins")),
 			connect.WithClientOptions(opts...),
 		),
 		getCommit: connect.NewClient[api.GetCommitRequest, api.GetCommitResponse](
@@ -464,12 +402,6 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("ListHosts")),
 			connect.WithClientOptions(opts...),
 		),
-		listEndpoints: connect.NewClient[api.ListEndpointsRequest, api.ListEndpointsResponse](
-			httpClient,
-			baseURL+ControlListEndpointsProcedure,
-			connect.WithSchema(controlMethods.ByName("ListEndpoints")),
-			connect.WithClientOptions(opts...),
-		),
 		changeNode: connect.NewClient[api.ChangeNodeRequest, api.Node](
 			httpClient,
 			baseURL+ControlChangeNodeProcedure,
@@ -512,22 +444,10 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("ListAudit")),
 			connect.WithClientOptions(opts...),
 		),
-		getDeliveryReport: connect.NewClient[api.DeliveryReportRequest, api.DeliveryReport](
-			httpClient,
-			baseURL+ControlGetDeliveryReportProcedure,
-			connect.WithSchema(controlMethods.ByName("GetDeliveryReport")),
-			connect.WithClientOptions(opts...),
-		),
 		changeController: connect.NewClient[api.ChangeControllerRequest, api.Done](
 			httpClient,
 			baseURL+ControlChangeControllerProcedure,
 			connect.WithSchema(controlMethods.ByName("ChangeController")),
-			connect.WithClientOptions(opts...),
-		),
-		handOver: connect.NewClient[api.HandOverRequest, api.Done](
-			httpClient,
-			baseURL+ControlHandOverProcedure,
-			connect.WithSchema(controlMethods.ByName("HandOver")),
 			connect.WithClientOptions(opts...),
 		),
 		backup: connect.NewClient[api.BackupRequest, api.BackupPart](
@@ -583,56 +503,48 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 
 // controlClient implements ControlClient.
 type controlClient struct {
-	applyService      *connect.Client[api.ApplyServiceRequest, api.ApplyServiceResponse]
-	deleteService     *connect.Client[api.ServiceOrder, api.Done]
-	getService        *connect.Client[api.GetServiceRequest, api.GetServiceResponse]
-	listServices      *connect.Client[api.ListServicesRequest, api.ListServicesResponse]
-	freeze            *connect.Client[api.ServiceOrder, api.Done]
-	thaw              *connect.Client[api.ServiceOrder, api.Done]
-	setSecret         *connect.Client[api.SetSecretRequest, api.SetSecretResponse]
-	listSecrets       *connect.Client[api.ListSecretsRequest, api.ListSecretsResponse]
-	deleteSecret      *connect.Client[api.DeleteSecretRequest, api.Done]
-	registerBuild     *connect.Client[api.RegisterBuildRequest, api.RegisterBuildResponse]
-	getStoresToAvoid  *connect.Client[api.GetStoresToAvoidRequest, api.GetStoresToAvoidResponse]
-	getBuild          *connect.Client[api.GetBuildRequest, api.Build]
-	startRollout      *connect.Client[api.StartRolloutRequest, api.Rollout]
-	getRollout        *connect.Client[api.GetRolloutRequest, api.Rollout]
-	listRollouts      *connect.Client[api.ListRolloutsRequest, api.ListRolloutsResponse]
-	rollback          *connect.Client[api.RollbackRequest, api.Rollout]
-	liftBar           *connect.Client[api.LiftBarRequest, api.Done]
-	steer             *connect.Client[api.SteerRequest, api.Rollout]
-	resolve           *connect.Client[api.ResolveRequest, api.Done]
-	approve           *connect.Client[api.ApproveRequest, api.Rollout]
-	createPin         *connect.Client[api.PinRequest, api.PinStatus]
-	unpin             *connect.Client[api.UnpinRequest, api.PinStatus]
-	listPins          *connect.Client[api.ListPinsRequest, api.ListPinsResponse]
-	getCommit         *connect.Client[api.GetCommitRequest, api.GetCommitResponse]
-	listCommits       *connect.Client[api.ListCommitsRequest, api.ListCommitsResponse]
-	listCanaryRuns    *connect.Client[api.ListCanaryRunsRequest, api.ListCanaryRunsResponse]
-	rebuild           *connect.Client[api.RebuildRequest, api.Done]
-	holdCommit        *connect.Client[api.CommitOrder, api.Done]
-	freeCommit        *connect.Client[api.CommitOrder, api.Done]
-	publish           *connect.Client[api.PublishRequest, api.Done]
-	listHosts         *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
-	listEndpoints     *connect.Client[api.ListEndpointsRequest, api.ListEndpointsResponse]
-	changeNode        *connect.Client[api.ChangeNodeRequest, api.Node]
-	createToken       *connect.Client[api.CreateTokenRequest, api.CreateTokenResponse]
-	revokeTokens      *connect.Client[api.RevokeTokensRequest, api.Done]
-	setAccess         *connect.Client[api.SetAccessRequest, api.Done]
-	getAccess         *connect.Client[api.GetAccessRequest, api.GetAccessResponse]
-	setLimits         *connect.Client[api.SetLimitsRequest, api.Done]
-	listAudit         *connect.Client[api.ListAuditRequest, api.ListAuditResponse]
-	getDeliveryReport *connect.Client[api.DeliveryReportRequest, api.DeliveryReport]
-	changeController  *connect.Client[api.ChangeControllerRequest, api.Done]
-	handOver          *connect.Client[api.HandOverRequest, api.Done]
-	backup            *connect.Client[api.BackupRequest, api.BackupPart]
-	rotateKeys        *connect.Client[api.KeysRequest, api.Done]
-	retireKeys        *connect.Client[api.KeysRequest, api.Done]
-	describe          *connect.Client[api.DescribeRequest, api.DescribeResponse]
-	overrule          *connect.Client[api.OverruleRequest, api.Done]
-	restore           *connect.Client[api.BackupPart, api.RestoreResponse]
-	keep              *connect.Client[api.KeepRequest, api.GetServiceResponse]
-	record            *connect.Client[api.RecordRequest, api.Done]
+	applyService     *connect.Client[api.ApplyServiceRequest, api.ApplyServiceResponse]
+	deleteService    *connect.Client[api.ServiceOrder, api.Done]
+	getService       *connect.Client[api.GetServiceRequest, api.GetServiceResponse]
+	listServices     *connect.Client[api.ListServicesRequest, api.ListServicesResponse]
+	freeze           *connect.Client[api.ServiceOrder, api.Done]
+	thaw             *connect.Client[api.ServiceOrder, api.Done]
+	setSecret        *connect.Client[api.SetSecretRequest, api.SetSecretResponse]
+	listSecrets      *connect.Client[api.ListSecretsRequest, api.ListSecretsResponse]
+	deleteSecret     *connect.Client[api.DeleteSecretRequest, api.Done]
+	registerBuild    *connect.Client[api.RegisterBuildRequest, api.RegisterBuildResponse]
+	getBuild         *connect.Client[api.GetBuildRequest, api.Build]
+	startRollout     *connect.Client[api.StartRolloutRequest, api.Rollout]
+	getRollout       *connect.Client[api.GetRolloutRequest, api.Rollout]
+	listRollouts     *connect.Client[api.ListRolloutsRequest, api.ListRolloutsResponse]
+	rollback         *connect.Client[api.RollbackRequest, api.Rollout]
+	liftBar          *connect.Client[api.LiftBarRequest, api.Done]
+	steer            *connect.Client[api.SteerRequest, api.Rollout]
+	approve          *connect.Client[api.ApproveRequest, api.Rollout]
+	getCommit        *connect.Client[api.GetCommitRequest, api.GetCommitResponse]
+	listCommits      *connect.Client[api.ListCommitsRequest, api.ListCommitsResponse]
+	listCanaryRuns   *connect.Client[api.ListCanaryRunsRequest, api.ListCanaryRunsResponse]
+	rebuild          *connect.Client[api.RebuildRequest, api.Done]
+	holdCommit       *connect.Client[api.CommitOrder, api.Done]
+	freeCommit       *connect.Client[api.CommitOrder, api.Done]
+	publish          *connect.Client[api.PublishRequest, api.Done]
+	listHosts        *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
+	changeNode       *connect.Client[api.ChangeNodeRequest, api.Node]
+	createToken      *connect.Client[api.CreateTokenRequest, api.CreateTokenResponse]
+	revokeTokens     *connect.Client[api.RevokeTokensRequest, api.Done]
+	setAccess        *connect.Client[api.SetAccessRequest, api.Done]
+	getAccess        *connect.Client[api.GetAccessRequest, api.GetAccessResponse]
+	setLimits        *connect.Client[api.SetLimitsRequest, api.Done]
+	listAudit        *connect.Client[api.ListAuditRequest, api.ListAuditResponse]
+	changeController *connect.Client[api.ChangeControllerRequest, api.Done]
+	backup           *connect.Client[api.BackupRequest, api.BackupPart]
+	rotateKeys       *connect.Client[api.KeysRequest, api.Done]
+	retireKeys       *connect.Client[api.KeysRequest, api.Done]
+	describe         *connect.Client[api.DescribeRequest, api.DescribeResponse]
+	overrule         *connect.Client[api.OverruleRequest, api.Done]
+	restore          *connect.Client[api.BackupPart, api.RestoreResponse]
+	keep             *connect.Client[api.KeepRequest, api.GetServiceResponse]
+	record           *connect.Client[api.RecordRequest, api.Done]
 }
 
 // ApplyService calls fleetwave.v1.Control.ApplyService.
@@ -725,15 +637,6 @@ func (c *controlClient) RegisterBuild(ctx context.Context, req *api.RegisterBuil
 	return nil, err
 }
 
-// GetStoresToAvoid calls fleetwave.v1.Control.GetStoresToAvoid.
-func (c *controlClient) GetStoresToAvoid(ctx context.Context, req *api.GetStoresToAvoidRequest) (*api.GetStoresToAvoidResponse, error) {
-	response, err := c.getStoresToAvoid.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // GetBuild calls fleetwave.v1.Control.GetBuild.
 func (c *controlClient) GetBuild(ctx context.Context, req *api.GetBuildRequest) (*api.Build, error) {
 	response, err := c.getBuild.CallUnary(ctx, connect.NewRequest(req))
@@ -797,45 +700,9 @@ func (c *controlClient) Steer(ctx context.Context, req *api.SteerRequest) (*api.
 	return nil, err
 }
 
-// Resolve calls fleetwave.v1.Control.Resolve.
-func (c *controlClient) Resolve(ctx context.Context, req *api.ResolveRequest) (*api.Done, error) {
-	response, err := c.resolve.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // Approve calls fleetwave.v1.Control.Approve.
 func (c *controlClient) Approve(ctx context.Context, req *api.ApproveRequest) (*api.Rollout, error) {
 	response, err := c.approve.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// CreatePin calls fleetwave.v1.Control.CreatePin.
-func (c *controlClient) CreatePin(ctx context.Context, req *api.PinRequest) (*api.PinStatus, error) {
-	response, err := c.createPin.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// Unpin calls fleetwave.v1.Control.Unpin.
-func (c *controlClient) Unpin(ctx context.Context, req *api.UnpinRequest) (*api.PinStatus, error) {
-	response, err := c.unpin.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// ListPins calls fleetwave.v1.Control.ListPins.
-func (c *controlClient) ListPins(ctx context.Context, req *api.ListPinsRequest) (*api.ListPinsResponse, error) {
-	response, err := c.listPins.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -914,15 +781,6 @@ func (c *controlClient) ListHosts(ctx context.Context, req *api.ListHostsRequest
 	return nil, err
 }
 
-// ListEndpoints calls fleetwave.v1.Control.ListEndpoints.
-func (c *controlClient) ListEndpoints(ctx context.Context, req *api.ListEndpointsRequest) (*api.ListEndpointsResponse, error) {
-	response, err := c.listEndpoints.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // ChangeNode calls fleetwave.v1.Control.ChangeNode.
 func (c *controlClient) ChangeNode(ctx context.Context, req *api.ChangeNodeRequest) (*api.Node, error) {
 	response, err := c.changeNode.CallUnary(ctx, connect.NewRequest(req))
@@ -986,27 +844,9 @@ func (c *controlClient) ListAudit(ctx context.Context, req *api.ListAuditRequest
 	return nil, err
 }
 
-// GetDeliveryReport calls fleetwave.v1.Control.GetDeliveryReport.
-func (c *controlClient) GetDeliveryReport(ctx context.Context, req *api.DeliveryReportRequest) (*api.DeliveryReport, error) {
-	response, err := c.getDeliveryReport.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // ChangeController calls fleetwave.v1.Control.ChangeController.
 func (c *controlClient) ChangeController(ctx context.Context, req *api.ChangeControllerRequest) (*api.Done, error) {
 	response, err := c.changeController.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// HandOver calls fleetwave.v1.Control.HandOver.
-func (c *controlClient) HandOver(ctx context.Context, req *api.HandOverRequest) (*api.Done, error) {
-	response, err := c.handOver.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1093,8 +933,6 @@ type ControlHandler interface {
 	DeleteSecret(context.Context, *api.DeleteSecretRequest) (*api.Done, error)
 	// Makes a build known, and returns the fleet's signature on its manifest. Stores take no build without it.
 	RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error)
-	// Publishers ask this while they upload a build or fetch a base, and leave a store that has become slow.
-	GetStoresToAvoid(context.Context, *api.GetStoresToAvoidRequest) (*api.GetStoresToAvoidResponse, error)
 	GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error)
 	// Accepted as soon as the build is registered, so that it spreads while it is still being stored.
 	StartRollout(context.Context, *api.StartRolloutRequest) (*api.Rollout, error)
@@ -1106,14 +944,8 @@ type ControlHandler interface {
 	// Lifts the bar on a build that an admin says was not at fault. The build runs again only through a new rollout.
 	LiftBar(context.Context, *api.LiftBarRequest) (*api.Done, error)
 	Steer(context.Context, *api.SteerRequest) (*api.Rollout, error)
-	// With run.once: says what is to follow a run that has failed, or whose outcome is unknown.
-	Resolve(context.Context, *api.ResolveRequest) (*api.Done, error)
 	// Approves a release that is waiting at a stage's gate. It answers with the release's success in the stage before.
 	Approve(context.Context, *api.ApproveRequest) (*api.Rollout, error)
-	// Has some hosts, or all, run a ref or a release until something happens. A ref needs the right to run unmerged code.
-	CreatePin(context.Context, *api.PinRequest) (*api.PinStatus, error)
-	Unpin(context.Context, *api.UnpinRequest) (*api.PinStatus, error)
-	ListPins(context.Context, *api.ListPinsRequest) (*api.ListPinsResponse, error)
 	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
 	ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error)
 	// Lists a service's latest canary runs, with the controls of trials and the probes of incidents, which no commit shows.
@@ -1127,8 +959,6 @@ type ControlHandler interface {
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
 	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
-	// For load balancers: the hosts to which a service's clients should be sent.
-	ListEndpoints(context.Context, *api.ListEndpointsRequest) (*api.ListEndpointsResponse, error)
 	ChangeNode(context.Context, *api.ChangeNodeRequest) (*api.Node, error)
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
 	// Revokes every enrolment token. Nodes that have already enrolled are not affected.
@@ -1138,12 +968,8 @@ type ControlHandler interface {
 	GetAccess(context.Context, *api.GetAccessRequest) (*api.GetAccessResponse, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
-	// Sums up what has been delivered, from daily sums that outlast the rollouts and commits themselves.
-	GetDeliveryReport(context.Context, *api.DeliveryReportRequest) (*api.DeliveryReport, error)
 	// Puts a controller in the member list, gives it a vote, or takes both away.
 	ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error)
-	// Has the leader make way for another controller. It answers once the order is on record and its term is over, which is before the election.
-	HandOver(context.Context, *api.HandOverRequest) (*api.Done, error)
 	// Streams a backup of everything that was confirmed before the call. It holds none of the fleet's keys in the clear.
 	Backup(context.Context, *api.BackupRequest, *connect.ServerStream[api.BackupPart]) error
 	// Puts a new root and a new secret in use. The former ones stay trusted.
@@ -1230,12 +1056,6 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("RegisterBuild")),
 		connect.WithHandlerOptions(opts...),
 	)
-	controlGetStoresToAvoidHandler := connect.NewUnaryHandlerSimple(
-		ControlGetStoresToAvoidProcedure,
-		svc.GetStoresToAvoid,
-		connect.WithSchema(controlMethods.ByName("GetStoresToAvoid")),
-		connect.WithHandlerOptions(opts...),
-	)
 	controlGetBuildHandler := connect.NewUnaryHandlerSimple(
 		ControlGetBuildProcedure,
 		svc.GetBuild,
@@ -1278,34 +1098,10 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("Steer")),
 		connect.WithHandlerOptions(opts...),
 	)
-	controlResolveHandler := connect.NewUnaryHandlerSimple(
-		ControlResolveProcedure,
-		svc.Resolve,
-		connect.WithSchema(controlMethods.ByName("Resolve")),
-		connect.WithHandlerOptions(opts...),
-	)
 	controlApproveHandler := connect.NewUnaryHandlerSimple(
 		ControlApproveProcedure,
 		svc.Approve,
 		connect.WithSchema(controlMethods.ByName("Approve")),
-		connect.WithHandlerOptions(opts...),
-	)
-	controlCreatePinHandler := connect.NewUnaryHandlerSimple(
-		ControlCreatePinProcedure,
-		svc.CreatePin,
-		connect.WithSchema(controlMethods.ByName("CreatePin")),
-		connect.WithHandlerOptions(opts...),
-	)
-	controlUnpinHandler := connect.NewUnaryHandlerSimple(
-		ControlUnpinProcedure,
-		svc.Unpin,
-		connect.WithSchema(controlMethods.ByName("Unpin")),
-		connect.WithHandlerOptions(opts...),
-	)
-	controlListPinsHandler := connect.NewUnaryHandlerSimple(
-		ControlListPinsProcedure,
-		svc.ListPins,
-		connect.WithSchema(controlMethods.ByName("ListPins")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlGetCommitHandler := connect.NewUnaryHandlerSimple(
@@ -1356,12 +1152,6 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("ListHosts")),
 		connect.WithHandlerOptions(opts...),
 	)
-	controlListEndpointsHandler := connect.NewUnaryHandlerSimple(
-		ControlListEndpointsProcedure,
-		svc.ListEndpoints,
-		connect.WithSchema(controlMethods.ByName("ListEndpoints")),
-		connect.WithHandlerOptions(opts...),
-	)
 	controlChangeNodeHandler := connect.NewUnaryHandlerSimple(
 		ControlChangeNodeProcedure,
 		svc.ChangeNode,
@@ -1404,22 +1194,10 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("ListAudit")),
 		connect.WithHandlerOptions(opts...),
 	)
-	controlGetDeliveryReportHandler := connect.NewUnaryHandlerSimple(
-		ControlGetDeliveryReportProcedure,
-		svc.GetDeliveryReport,
-		connect.WithSchema(controlMethods.ByName("GetDeliveryReport")),
-		connect.WithHandlerOptions(opts...),
-	)
 	controlChangeControllerHandler := connect.NewUnaryHandlerSimple(
 		ControlChangeControllerProcedure,
 		svc.ChangeController,
 		connect.WithSchema(controlMethods.ByName("ChangeController")),
-		connect.WithHandlerOptions(opts...),
-	)
-	controlHandOverHandler := connect.NewUnaryHandlerSimple(
-		ControlHandOverProcedure,
-		svc.HandOver,
-		connect.WithSchema(controlMethods.ByName("HandOver")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlBackupHandler := connect.NewServerStreamHandlerSimple(
@@ -1492,8 +1270,6 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlDeleteSecretHandler.ServeHTTP(w, r)
 		case ControlRegisterBuildProcedure:
 			controlRegisterBuildHandler.ServeHTTP(w, r)
-		case ControlGetStoresToAvoidProcedure:
-			controlGetStoresToAvoidHandler.ServeHTTP(w, r)
 		case ControlGetBuildProcedure:
 			controlGetBuildHandler.ServeHTTP(w, r)
 		case ControlStartRolloutProcedure:
@@ -1508,16 +1284,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlLiftBarHandler.ServeHTTP(w, r)
 		case ControlSteerProcedure:
 			controlSteerHandler.ServeHTTP(w, r)
-		case ControlResolveProcedure:
-			controlResolveHandler.ServeHTTP(w, r)
 		case ControlApproveProcedure:
 			controlApproveHandler.ServeHTTP(w, r)
-		case ControlCreatePinProcedure:
-			controlCreatePinHandler.ServeHTTP(w, r)
-		case ControlUnpinProcedure:
-			controlUnpinHandler.ServeHTTP(w, r)
-		case ControlListPinsProcedure:
-			controlListPinsHandler.ServeHTTP(w, r)
 		case ControlGetCommitProcedure:
 			controlGetCommitHandler.ServeHTTP(w, r)
 		case ControlListCommitsProcedure:
@@ -1534,8 +1302,6 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlPublishHandler.ServeHTTP(w, r)
 		case ControlListHostsProcedure:
 			controlListHostsHandler.ServeHTTP(w, r)
-		case ControlListEndpointsProcedure:
-			controlListEndpointsHandler.ServeHTTP(w, r)
 		case ControlChangeNodeProcedure:
 			controlChangeNodeHandler.ServeHTTP(w, r)
 		case ControlCreateTokenProcedure:
@@ -1550,12 +1316,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlSetLimitsHandler.ServeHTTP(w, r)
 		case ControlListAuditProcedure:
 			controlListAuditHandler.ServeHTTP(w, r)
-		case ControlGetDeliveryReportProcedure:
-			controlGetDeliveryReportHandler.ServeHTTP(w, r)
 		case ControlChangeControllerProcedure:
 			controlChangeControllerHandler.ServeHTTP(w, r)
-		case ControlHandOverProcedure:
-			controlHandOverHandler.ServeHTTP(w, r)
 		case ControlBackupProcedure:
 			controlBackupHandler.ServeHTTP(w, r)
 		case ControlRotateKeysProcedure:
@@ -1621,10 +1383,6 @@ func (UnimplementedControlHandler) RegisterBuild(context.Context, *api.RegisterB
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.RegisterBuild is not implemented"))
 }
 
-func (UnimplementedControlHandler) GetStoresToAvoid(context.Context, *api.GetStoresToAvoidRequest) (*api.GetStoresToAvoidResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.GetStoresToAvoid is not implemented"))
-}
-
 func (UnimplementedControlHandler) GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.GetBuild is not implemented"))
 }
@@ -1653,24 +1411,8 @@ func (UnimplementedControlHandler) Steer(context.Context, *api.SteerRequest) (*a
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Steer is not implemented"))
 }
 
-func (UnimplementedControlHandler) Resolve(context.Context, *api.ResolveRequest) (*api.Done, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Resolve is not implemented"))
-}
-
 func (UnimplementedControlHandler) Approve(context.Context, *api.ApproveRequest) (*api.Rollout, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Approve is not implemented"))
-}
-
-func (UnimplementedControlHandler) CreatePin(context.Context, *api.PinRequest) (*api.PinStatus, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.CreatePin is not implemented"))
-}
-
-func (UnimplementedControlHandler) Unpin(context.Context, *api.UnpinRequest) (*api.PinStatus, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Unpin is not implemented"))
-}
-
-func (UnimplementedControlHandler) ListPins(context.Context, *api.ListPinsRequest) (*api.ListPinsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListPins is not implemented"))
 }
 
 func (UnimplementedControlHandler) GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error) {
@@ -1705,10 +1447,6 @@ func (UnimplementedControlHandler) ListHosts(context.Context, *api.ListHostsRequ
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListHosts is not implemented"))
 }
 
-func (UnimplementedControlHandler) ListEndpoints(context.Context, *api.ListEndpointsRequest) (*api.ListEndpointsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListEndpoints is not implemented"))
-}
-
 func (UnimplementedControlHandler) ChangeNode(context.Context, *api.ChangeNodeRequest) (*api.Node, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ChangeNode is not implemented"))
 }
@@ -1737,16 +1475,8 @@ func (UnimplementedControlHandler) ListAudit(context.Context, *api.ListAuditRequ
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListAudit is not implemented"))
 }
 
-func (UnimplementedControlHandler) GetDeliveryReport(context.Context, *api.DeliveryReportRequest) (*api.DeliveryReport, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.GetDeliveryReport is not implemented"))
-}
-
 func (UnimplementedControlHandler) ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ChangeController is not implemented"))
-}
-
-func (UnimplementedControlHandler) HandOver(context.Context, *api.HandOverRequest) (*api.Done, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.HandOver is not implemented"))
 }
 
 func (UnimplementedControlHandler) Backup(context.Context, *api.BackupRequest, *connect.ServerStream[api.BackupPart]) error {

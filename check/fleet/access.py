@@ -1,11 +1,9 @@
 """Who gets in: each kind of credential makes each call, a thief uses a host's key, and somebody reads the network."""
 import base64, collections, contextlib, json, os, shutil, socket, ssl, struct, time
 
-from fleet.rig import PATIENCE
-from fleet.scenarios import promised
-from fleet.suite import scenario
-from harness.rig import FRONT, PORT
-from harness.system import background, sh, until
+from fleet import PATIENCE
+from machines import FRONT, PORT, background, sh, until
+from scenarios import promised, scenario
 
 Call = collections.namedtuple("Call", "role method body")
 RANKS = ["nobody", "view", "deploy", "admin", "controller"]
@@ -181,7 +179,7 @@ def stolen_host_key(f):
         f.may_exit.add(thief), f.fault("steal the key of h1", thief), f.start(thief)
     f.power_off("h2")
     f.apply(deadline=20)
-    f.ending(f.ship("without-h2"))  # rules.py knows that 3 of 4 is no success
+    f.ending(f.ship("without-h2"))  # check.py knows that 3 of 4 is no success
     f.start("h2")
     others = f.hosts[1:]
     f.due("P5", "first", promised(10), "a rollback while a key is stolen", others)

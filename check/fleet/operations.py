@@ -1,15 +1,12 @@
 """What an operator does to a running fleet: new versions, new controllers and keys, `overrule` and `restore`. And the log's snapshots."""
 import base64, contextlib, glob, json, math, os, random, re, shutil, signal, subprocess, time
 
-from fleet.harsh import power_cuts
-from fleet.known import agents_become, watch_agents
-from fleet.mixed import Storm, mixed
-from fleet.rig import PATIENCE
-from fleet.scenarios import BUILD, bare_restart, promised
-from fleet.suite import scenario
-from harness.catalog import ALL
-from harness.rig import PORT
-from harness.system import background, now, read, sh, until
+import harsh, scenarios  # harsh adds `power-cuts`
+from fleet import PATIENCE
+from known import agents_become, watch_agents
+from machines import PORT, background, now, read, sh, until
+from mixed import Storm
+from scenarios import BUILD, promised, scenario
 
 ENTRIES = 4500  # A controller makes a snapshot after 4,096 entries, and keeps the last 2,048.
 
@@ -77,8 +74,6 @@ def view(f, when, calm=None):
         past |= {f"bar {name} {bar['build']}": bar for bar in service.get("barred", [])}
         past |= {f"secret {s['id']}": s for s in f.ask("ListSecrets", service=name).get("secrets", [])}
         service.get("goal", {}).pop("epoch", None), service.pop("branchReadMsAgo", None)  # These change without an order.
-        # A leader times sound releases by itself, from the start of its term.
-        service["lives"] = [life for life in service.get("lives", []) if "failed" in life]
         present[f"service {name}"] = service
         present |= {f"commit {name} {c['seq']}": c for c in f.ask("ListCommits", service=name, limit=1000).get("commits", [])}
     f.note("view", leader=f.leader(), when=when, calm=calm, past=past, present=present)
@@ -342,16 +337,16 @@ def snapshots(f):
 
 # Reboots
 
-@scenario(60, **ALL["power-cuts"].size)
+@scenario(60, **scenarios.ALL["power-cuts"].size)
 def cold_power_cuts(f):
     """`power-cuts`, in which controllers lose their memory too."""
-    cold_boots(f), power_cuts(f)
+    cold_boots(f), scenarios.ALL["power-cuts"].play(f)
 
 
-@scenario(None, threads=620, **ALL["mixed"].size)
+@scenario(None, threads=620, **scenarios.ALL["mixed"].size)
 def cold_mixed(f):
     """`mixed`, in which controllers lose their memory too."""
-    cold_boots(f), mixed(f)
+    cold_boots(f), scenarios.ALL["mixed"].play(f)
 
 
 # Controllers and keys
@@ -657,5 +652,5 @@ def clock_at_reboot(f):
         f.opened(rollout := f.ship(f"v{n}"), "reached")
         time.sleep(3)  # The follower asks for the leader's clock once a second.
         rebooted = next(c for c in ["c2", "c3"] if (c == f.the_leader()) == leads)
-        bare_restart(f, "c1", [rebooted], lambda: [f.power_off(rebooted)] + [f.set_clock(c, hours) for c in f.controllers])
-        f.ending(rollout)  # rules.py objects to a deadline that comes early
+        scenarios.bare_restart(f, "c1", [rebooted], lambda: [f.power_off(rebooted)] + [f.set_clock(c, hours) for c in f.controllers])
+        f.ending(rollout)  # check.py objects to a deadline that comes early

@@ -1,15 +1,13 @@
 """Other ways to run a program: with an inherited socket, in a container, with data, and beside a hostile neighbour."""
 import base64, glob, json, os, random, re, select, shutil, stat, sys, time
 
-from fleet.mixed import Storm
-from fleet.operations import unrest
-from fleet.rig import PATIENCE
-from fleet.scenarios import BUILD, promised
-from fleet.suite import scenario
-from harness.rig import FRONT, PORT
-from harness.system import read, sh, until
+from fleet import PATIENCE
+from machines import FRONT, PORT, read, sh, until
+from mixed import Storm
+from operations import unrest
+from scenarios import BUILD, promised, scenario
 
-SPY = os.path.join(os.path.dirname(os.path.abspath(__file__)), "testdata/spy.py")
+SPY = os.path.join(os.path.dirname(os.path.abspath(__file__)), "spy.py")
 
 
 def open_up(f):
@@ -90,7 +88,7 @@ def containers(f):
 
 @scenario(120, hosts=4, disks="h")
 def data(f):
-    """Everything that might make a host tidy a service's data away. rules.py compares what each program finds with what was confirmed."""
+    """Everything that might make a host tidy a service's data away. check.py compares what each program finds with what was confirmed."""
     storm, r = Storm(f), random.Random(random.random())
     settings = {"data": "db", "replace": "REPLACE_STOP_FIRST", "env": open_up(f)}
 

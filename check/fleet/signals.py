@@ -1,10 +1,9 @@
 """What a fleet learns from, and tells to, its monitoring: comparisons and metrics. And a host that cannot keep its build alive."""
 import http.server, json, re, signal, time, urllib.parse, urllib.request
 
-from fleet.rig import PATIENCE
-from fleet.scenarios import BUILD, promised, told
-from fleet.suite import scenario
-from harness.system import background, now, read, until
+from fleet import PATIENCE
+from machines import background, now, read, until
+from scenarios import BUILD, promised, scenario, told
 
 METRICS = 7499
 

@@ -10,15 +10,13 @@ import threading
 import time
 from collections.abc import Iterator
 
-from fleet.known import agents_become
-from fleet.mixed import Storm
-from fleet.operations import cold_boots, command, each_leads, restore, unrest
-from fleet.programs import open_up
-from fleet.rig import AGENT, PATIENCE, Fleet
-from fleet.scenarios import during, promised
-from fleet.suite import scenario
-from harness.rig import FRONT
-from harness.system import background, now, until
+from fleet import AGENT, PATIENCE, Fleet
+from known import agents_become
+from machines import FRONT, background, now, until
+from mixed import Storm
+from operations import cold_boots, command, each_leads, restore, unrest
+from programs import open_up
+from scenarios import during, promised, scenario
 
 COUNTERS = ["a", "b", "c"]  # A secret's version counts the orders that have set it.
 WRITERS, BURST = 12, 30
@@ -75,7 +73,7 @@ def count_up(f: Fleet, leader: str, answered: threading.Semaphore) -> None:
     """Gives a burst of orders without a pause. Each is repeated until it has run, or is given up if it is first refused."""
     conn = f.connection(leader, 5)
     for _ in range(BURST):
-        body = {"key": f.key(), "service": "filler", "name": random.choice(COUNTERS), "value": encoded("x"), "again": True}
+        body = {"key": f.key(), "service": "filler", "name": random.choice(COUNTERS), "value": encoded("x")}
         began = now()
         for attempt in itertools.count():
             sent = now()

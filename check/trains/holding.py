@@ -1,11 +1,8 @@
 """Scenarios in which commits ship around one that is held."""
 import time
 
-from harness.rig import need
-from harness.system import sh
-from trains.rig import Fleet, until
-from trains.scenarios import build_with, only_on_canaries
-from trains.suite import scenario
+from fleet import Fleet, need, sh, until
+from scenarios import build_with, only_on_canaries, scenario
 
 
 def merge_depending_on(f: Fleet, name: str, needed: str) -> None:
@@ -79,27 +76,3 @@ def held_until_it_passes(f: Fleet) -> None:
     sh("touch package-for-migration")
     f.settles("both ship once the migration builds", 120, promise="D106")
     no_host_loses_a_change(f)
-
-
-@scenario(220, hosts=2, canaries=6, rate=2, builder_flags=["--jobs", "36"])
-def probes_on_a_busy_branch(f: Fleet) -> None:
-    """Fifty commits are merged during one build. Four are bad, one is a migration, and the leader dies. Canaries may run commits out of order,
-    but none past the migration, and the other hosts only ever gain changes."""
-    f.begin(source={"revert_after": "1h", "in_order": ["app/changes/c35"], "build": build_with(f, "sleep 20")},
-            rollout={"bake": "1s", "canary": {"hosts": {"canary": "yes"}, "group_size": 1}})
-    only_on_canaries(f)
-    faults = {"c04": "crash", "c13": "nobuild", "c22": "crash", "c41": "crash"}
-    names = [f"c{i:02}" for i in range(50)]
-    for name in names:
-        f.merge(name, faults.get(name, "ok"))
-        time.sleep(0.2)
-    time.sleep(20)
-    f.kill(leader := f.leader())
-    f.start(leader)
-    sound = ["base"] + [name for name in names if name not in faults]
-    until(lambda: f.all_serve(" ".join(sound), f.counted), 180)
-    comes_to_serve(f, " ".join(sound), "D122", "all the sound commits ship")
-    no_host_loses_a_change(f)
-    versions = [e["v"].split() for e in f.events("start")]
-    need(any(name < max(version) and name not in version for version in versions for name in sound), "no probe ran")
-    f.fact("D106", all("c35" in version for version in versions if max(version) > "c35"), "a commit ran without the migration before it")

@@ -1,11 +1,8 @@
 """What Fleetwave tells others: webhooks, and the status of each commit in a forge."""
 import contextlib, ctypes, http.server, json, os, random, time
 
-from harness.rig import need
-from harness.system import background, now
-from trains.rig import NET, until
-from trains.scenarios import gone, nemesis, roll_back
-from trains.suite import scenario
+from fleet import NET, background, need, now, until
+from scenarios import gone, nemesis, roll_back, scenario
 
 CLONE_NEWNET = 0x40000000
 

@@ -1,13 +1,10 @@
 """A fleet of the previous version is upgraded while commits are on their way. With --control, it has the new version from the start."""
 import os, time
 
-from harness.rig import need
-from harness.system import now
-from trains.blame import on_trial
-from trains.releases import WEST, begin_with_gate, thaw_after
-from trains.rig import Fleet, until
-from trains.scenarios import gone, only_on_canaries, stream
-from trains.suite import scenario
+from blame import on_trial
+from fleet import need, until
+from releases import WEST, begin_with_gate, thaw_after
+from scenarios import gone, only_on_canaries, scenario, stream
 
 
 def upgrade(f):
@@ -38,22 +35,6 @@ def new_version_in_a_trial(f):
     f.merge("s03")
     f.fact("D74", gone(f, "bad2", 150), f"a culprit that was on trial during the upgrade is not reverted: {f.where('bad2')}")
     f.settles("the rest is live", promise="D74")
-
-
-@scenario(800, canaries=2, rate=1, previous=True)
-def new_version_reverts_unprompted(f: Fleet) -> None:
-    """A culprit is on trial when the upgrade begins, and nobody applies the file again. The rest ship, and it is reverted after ten minutes."""
-    f.begin(rollout={"bake": "6s"}, source={"revert_after": None})
-    only_on_canaries(f)
-    merged = now()
-    f.merge("bad", "after 2")
-    need(until(lambda: on_trial(f, "bad"), 120, 0.1), "no trial")
-    upgrade(f)
-    f.merge("s01")
-    f.fact("D74", until(lambda: f.all_serve("base s01", f.counted), 150), f"a later commit does not ship around it: {f.where('s01')}")
-    if f.fact("D74", gone(f, "bad", merged + 780 - now()), f"a service that was stored by the previous version reverts nothing: {f.where('bad')}"):
-        f.fact("D39", now() > merged + 600, f"it was reverted {now() - merged:.0f} s after its merge")
-        f.settles("the revert is live", promise="D74")
 
 
 @scenario(110, previous=True)

@@ -25,12 +25,10 @@ func chaosCommand() *cobra.Command {
 	controllers := c.Flags().Int("controllers", 3, "how many controllers, spread over the regions")
 	var options chaos.Options
 	c.Flags().StringSliceVar(&options.Tasks, "chores", nil, "maintenance tasks to perform meanwhile: all, or some of "+strings.Join(chaos.TaskNames(), ","))
-	c.Flags().BoolVar(&options.SlowServers, "slow-servers", false, "add a third store, and often slow the disks and links of controllers and stores")
 	c.Flags().BoolVar(&options.SlowShippers, "slow-shippers", false, "make the shippers read their programs slowly, and kill some meanwhile")
 	c.Flags().BoolVar(&options.Outages, "outages", false, "add outages of what programs and builds depend on, and kill programs")
 	c.Flags().BoolVar(&options.Settings, "settings", false, "change settings and secrets, some for the worse; hold them, freeze, and lift bars")
 	c.Flags().BoolVar(&options.UntidyGit, "untidy-git", false, "add reverts by hand, merge commits and force pushes")
-	c.Flags().BoolVar(&options.LostHosts, "lost-hosts", false, "lose regions for long, exclude them until they are back, and ignore silent and slow hosts")
 	canaries := c.Flags().Bool("canaries", false, "add a service with canaries, whose culprits are reverted")
 	stages := c.Flags().Bool("stages", false, "add a service with three stages, a soak and an approval")
 	memory := c.Flags().Float64("host-memory-mb", 0, "give hosts this much memory to assemble builds in; 20 is sometimes too little")
@@ -42,14 +40,8 @@ func chaosCommand() *cobra.Command {
 		}
 		options.Length = time.Duration(*minutes * float64(time.Minute))
 		s, err := chaos.Scenario(*seed, *hosts, *controllers)
-		if err == nil && options.SlowServers {
-			err = chaos.AddStores(s)
-		}
 		if err == nil && *canaries {
 			err = chaos.AddCanaries(s)
-		}
-		if err == nil && options.LostHosts {
-			err = chaos.AddCountRules(s)
 		}
 		if err == nil && *stages {
 			err = chaos.AddStages(s)

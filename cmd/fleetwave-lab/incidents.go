@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"os"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -29,7 +28,6 @@ func incidentsCommand() *cobra.Command {
 	replay := c.Flags().Uint64("seed", 0, "replay this one seed, and print all that happens")
 	longest := c.Flags().Duration("longest", 5*time.Minute, "the longest incident, and the time that authors take for a fix")
 	c.RunE = func(*cobra.Command, []string) error {
-		debug.SetGCPercent(shiftsGCPercent)
 		if c.Flags().Changed("seed") {
 			return summariseIncidents([]explore.IncidentReport{explore.RunIncidents(explore.DrawShift(*replay, *longest), os.Stdout)})
 		}
@@ -37,23 +35,9 @@ func incidentsCommand() *cobra.Command {
 		for total := 0; total < *count; total += shifts[len(shifts)-1].Incidents() {
 			shifts = append(shifts, explore.DrawShift(*first+uint64(len(shifts)), *longest))
 		}
-		return summariseIncidents(inParallel(len(shifts), func(i int) explore.IncidentReport { return playShift(shifts[i]) }))
+		return summariseIncidents(inParallel(len(shifts), func(i int) explore.IncidentReport { return explore.RunIncidents(shifts[i], nil) }))
 	}
 	return c
-}
-
-// shiftsGCPercent trades memory for time. A shift ends with about 600 MB alive, and each core plays one.
-const shiftsGCPercent = 150
-
-// playShift prints a shift's figures as soon as it ends, since all of them together can take hours.
-func playShift(s explore.Shift) explore.IncidentReport {
-	began := time.Now()
-	r := explore.RunIncidents(s, nil)
-	fmt.Printf("seed %d, in %.0f s: %d incidents, %d wrong reverts, %d of %d culprits not held in time, "+
-		"%d sound commits missed a train and %d never shipped, %d wrong bars, %d violations\n",
-		r.Seed, time.Since(began).Seconds(), r.Incidents, r.Counts[explore.WrongReverts], r.Missed, r.Bad,
-		r.Counts[explore.SoundOvertaken], r.Stranded, r.Counts[explore.WrongBarsByRollouts], len(r.Violations))
-	return r
 }
 
 func summariseIncidents(reports []explore.IncidentReport) error {
@@ -68,6 +52,9 @@ func summariseIncidents(reports []explore.IncidentReport) error {
 		all.ToSuccess, all.ToHold, all.Stranded = append(all.ToSuccess, r.ToSuccess...), append(all.ToHold, r.ToHold...), all.Stranded+r.Stranded
 		if all.NeverFound = append(all.NeverFound, r.NeverFound...); len(r.NeverFound) > 0 {
 			fmt.Printf("seed %d never found %v\n", r.Seed, r.NeverFound)
+		}
+		if r.Counts[explore.WrongReverts] > 0 && len(reports) > 1 && counts[explore.WrongReverts] <= 20 {
+			fmt.Printf("seed %d has %d wrong reverts\n", r.Seed, r.Counts[explore.WrongReverts])
 		}
 	}
 	violations := summariseSeeds(seeds)

@@ -207,10 +207,8 @@ func appAddress(ts *testscript.TestScript, host string) string {
 	return net.JoinHostPort(ip, appPort)
 }
 
-func fetchPage(address string) (string, error) { return fetchPageWithin(5*time.Second, address) }
-
-func fetchPageWithin(limit time.Duration, address string) (string, error) {
-	client := http.Client{Timeout: limit, Transport: &http.Transport{DisableKeepAlives: true}}
+func fetchPage(address string) (string, error) {
+	client := http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 	response, err := client.Get("http://" + address)
 	if err != nil {
 		return "", err

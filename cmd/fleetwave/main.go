@@ -7,13 +7,12 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/agent"
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor"
-	_ "github.com/fleetwave/fleetwave/internal/host/supervisor/starter/early"
 	"github.com/fleetwave/fleetwave/internal/operator/cli"
 )
 
 func main() {
 	launcher.ExecIfStarter()
-	// Agents start this binary as a supervisor, which has no use for the command line's setup.
+	// Agents start this binary as a supervisor, and supervisors as a starter. Neither has a use for the command line's setup.
 	if len(os.Args) > 1 && os.Args[1] == "supervisor" {
 		supervisor.Version = cli.Version()
 		os.Exit(supervisor.Main(os.Args[2:]))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -34,12 +33,6 @@ func TestScripts(t *testing.T) { testscript.Run(t, scriptParams(scriptFiles()...
 
 func scriptParams(files ...string) testscript.Params {
 	return testscript.Params{
-		Condition: func(name string) (bool, error) {
-			if name != "root" {
-				return false, fmt.Errorf("unknown condition %q", name)
-			}
-			return os.Geteuid() == 0, nil
-		},
 		Files: files,
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("HOME", env.WorkDir)
@@ -56,8 +49,6 @@ func scriptParams(files ...string) testscript.Params {
 			// These are in recovery_test.go.
 			"forget-past": forgetPast, "eventually-revoked": eventuallyRevoked, "movable-clock": movableClock, "age": age,
 			"list-revoked": listRevoked,
-			// These are in balancer_test.go.
-			"balancer": startBalancer, "load": startLoad,
 			// This is in forge_test.go.
 			"forge": startForge,
 			// These are in signals_test.go.
@@ -70,7 +61,7 @@ type fleetKey struct{}
 
 func fleetOf(ts *testscript.TestScript) *dev.Fleet { return ts.Value(fleetKey{}).(*dev.Fleet) }
 
-// fleet [-hosts PER_REGION] [-builders COUNT] [-arm64 NODE,...] starts three regions, and makes the script their admin.
+// fleet [-hosts PER_REGION] [-builders COUNT] starts three regions, and makes the script their admin.
 func startFleet(ts *testscript.TestScript, _ bool, args []string) {
 	program, err := exec.LookPath("fleetwave")
 	ts.Check(err)
@@ -85,13 +76,6 @@ func startFleet(ts *testscript.TestScript, _ bool, args []string) {
 	flags := flag.NewFlagSet("fleet", flag.ContinueOnError)
 	flags.IntVar(&config.HostsPerRegion, "hosts", 1, "")
 	flags.IntVar(&config.Builders, "builders", 1, "")
-	config.Flags = map[string][]string{}
-	flags.Func("arm64", "", func(names string) error {
-		for name := range strings.SplitSeq(names, ",") {
-			config.Flags[name] = []string{"--processor", "arm64"}
-		}
-		return nil
-	})
 	ts.Check(flags.Parse(args))
 	fleet, err := dev.Start(context.Background(), config)
 	ts.Check(err)

@@ -22,7 +22,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/rogpeppe/go-internal/testscript"
-	"golang.org/x/mod/semver"
 
 	"github.com/fleetwave/fleetwave/internal/operator/dev"
 	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
@@ -64,19 +63,18 @@ func TestTheDataOfEveryReleaseStillOpens(t *testing.T) {
 	}
 	devtest.Run(t, "../../migrate/build", filepath.Dir(self))
 	for _, fixture := range fixtures {
-		t.Run(versionOf(fixture), func(t *testing.T) { playReleased(t, "open.txtar", fixture) })
+		t.Run(strings.TrimSuffix(filepath.Base(fixture), ".tar.zst"), func(t *testing.T) { playReleased(t, "open.txtar", fixture) })
 	}
 }
-
-func versionOf(fixture string) string { return strings.TrimSuffix(filepath.Base(fixture), ".tar.zst") }
 
 func playReleased(t *testing.T, script, fixture string) {
 	params := scriptParams(filepath.Join(releasedFiles, script))
 	params.Cmds["fleet"], params.Cmds["shows"] = releasedFleet, shows
-	// A version is a condition, which holds while its fixture or a later one is open.
+	// A version is a condition, which holds while its fixture is open.
 	params.Condition = func(version string) (bool, error) {
-		_, err := os.Stat(filepath.Join(releasedFiles, version+".tar.zst"))
-		return semver.Compare("v"+versionOf(fixture), "v"+version) >= 0, err
+		named := filepath.Join(releasedFiles, version+".tar.zst")
+		_, err := os.Stat(named)
+		return named == fixture, err
 	}
 	params.Cmds["noise"] = func(ts *testscript.TestScript, _ bool, args []string) {
 		content := make([]byte, 256<<10)
@@ -112,8 +110,6 @@ func releasedFleet(ts *testscript.TestScript, _ bool, args []string) {
 		ts.Setenv(clock.OffsetFileEnv, inWork(ts, "clock"))
 	} else {
 		ts.Setenv(clock.OffsetFileEnv, os.Getenv(clock.OffsetFileEnv))
-		// By default only builds that are too large for a fixture run from memory, and are kept as chains.
-		config.Flags = map[string][]string{"ap-south-1": {"--build-memory", "64MiB"}}
 	}
 	fleet, err := open(context.Background(), config)
 	ts.Check(err)

@@ -3,7 +3,7 @@
 #   echo first-client-key | fleetwave secret set secrets api-keys
 #   head -c 32 /dev/urandom | base64 | fleetwave secret set secrets signing-key
 #
-# Setting a new value rolls it out, in waves. sync.sh copies them from an outside store.
+# Setting one again rolls the new value out, in waves.
 name: secrets
 
 run:

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -51,6 +50,8 @@ func commitFailure(err error) (failure string, own error) {
 	return "", err
 }
 
+func attemptNumber(job *api.ClaimCommitResponse) uint32 { return job.Commit.Rebuilds + 1 }
+
 // work is one job: it builds one commit after another.
 func (b *builder) work(ctx context.Context) {
 	failures := retryLog{log: b.log, what: "asking for a commit to build"}
@@ -64,11 +65,7 @@ func (b *builder) work(ctx context.Context) {
 			continue
 		}
 		pause = 0
-		if claim.AuditOf != "" {
-			b.background.Go(func() { b.audit(ctx, claim) })
-			continue
-		}
-		log := b.log.With("service", claim.Service.GetName(), "commit", cmp.Or(claim.Tree.GetRef(), fleet.Short(claim.Commit.Id)))
+		log := b.log.With("service", claim.Service.GetName(), "commit", fleet.Short(claim.Commit.Id))
 		log.Info("building")
 		b.counters.running.Add(1)
 		result, err := b.runClaim(ctx, claim)
@@ -134,8 +131,8 @@ func (b *builder) runClaim(ctx context.Context, job *api.ClaimCommitResponse) (*
 		}
 	})
 
-	log := b.stores.openLog(service.Name, fleet.LogName(cmp.Or(commit, fleet.PinOfJob(job.Job)), job.Processor))
-	result := &api.FinishCommitRequest{Service: service.Name, Commit: commit, Attempt: fleet.Attempt(job), Job: job.Job}
+	log := b.stores.openLog(service.Name, commit)
+	result := &api.FinishCommitRequest{Service: service.Name, Commit: commit, Attempt: attemptNumber(job), Job: job.Job}
 	for _, change := range job.LeaveOut {
 		result.Without = append(result.Without, change.Commit)
 	}
@@ -174,22 +171,10 @@ func (b *builder) hasLost(ctx context.Context, claim *api.ExtendClaimRequest) bo
 // build takes a commit from the repository to a store. It fills in the result, apart from a failure of that commit, which it
 // returns.
 func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, result *api.FinishCommitRequest, log io.Writer) error {
-	if job.Tree.GetRef() != "" {
-		return b.buildRef(ctx, job, result, log)
-	}
 	service := job.Service
 	space, release := b.workspace(service.Name)
 	defer release()
-	mirrors, releaseMirrors := b.mirrorsOf(service.Source)
-	defer releaseMirrors()
-	m := mirrors[service.Source.Repository]
-	if service.Source.BuildCommand == "" {
-		return b.pushForCI(ctx, m, job, result)
-	}
-	account, err := b.account(space.dir, mirrors)
-	if err == nil {
-		account, err = b.cache.admit(job, space, account)
-	}
+	account, err := b.account(space)
 	if err != nil {
 		return err
 	}
@@ -199,40 +184,35 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 	defer stopFollowing()
 	following.Go(func() { // The next base is fetched too, so that no upload has to wait when it takes over.
 		for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = listEvery {
-			b.fetchBases(ctx, service.Name, job.Processor, space, 2)
+			b.fetchBases(ctx, service.Name, space, 2)
 		}
 	})
-	revisions, err := revisionsToBuild(ctx, m, job)
+	revisions, err := revisionsToBuild(ctx, space.mirror, job)
 	if err != nil {
-		m.noteFailure(ctx, service.Source, err)
+		space.mirror.noteFailure(ctx, service.Source, err)
 		return err
 	}
 	var pushing errgroup.Group
 	defer pushing.Wait()
-	if len(job.Probe) > 0 {
-		if revisions[0], err = m.makeProbe(ctx, job, revisions[0], result, log); err != nil {
-			return err
-		}
-	} else if len(job.LeaveOut) > 0 {
+	if len(job.LeaveOut) > 0 {
 		for _, id := range result.Without {
 			fmt.Fprintf(log, "fleetwave: building without commit %s, which is or may be bad\n", fleet.Short(id))
 		}
 		fmt.Fprintf(log, "fleetwave: the commit that is built instead is %s\n", revisions[0])
-		pushing.Go(func() error { return b.pushOwnCommits(ctx, m, service.Source, ownRefs, revisions[0]) })
+		pushing.Go(func() error { return b.pushOwnCommits(ctx, space.mirror, service.Source, revisions[0]) })
 	}
 
 	var attempts []*attempt
 	for _, revision := range revisions {
-		tree := &checkout{mirror: m, account: account}
-		a := &attempt{builder: b, space: space, mirrors: mirrors, tree: tree, service: service, commit: revision, log: log, slots: b.slots, free: tree.close}
-		a.processor = job.Processor
+		tree, free := space.takeCheckout(account)
+		a := &attempt{space: space, tree: tree, service: service, commit: revision, log: log, slots: b.slots, free: free}
 		defer func() { a.free() }()
 		attempts = append(attempts, a)
 	}
 	claimed := attempts[0]
 	var output, controlOutput *artifact.Source
 	if job.Control == "" {
-		output, result.Incremental, err = claimed.makeClaimedOutput(ctx, job)
+		output, err = claimed.makeOutput(ctx)
 	} else {
 		var control outcome
 		output, control, err = claimed.makeOutputBeside(ctx, *attempts[1])
@@ -245,10 +225,6 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 	}
 	if err != nil {
 		return err
-	}
-	if job.AuditOf != "" {
-		result.Build = output.Manifest.ID()
-		return nil
 	}
 
 	// Until a second region has a build, this builder has its only spare copy, so the files stay reserved. The job
@@ -281,7 +257,7 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 
 // publish uploads an attempt's output. The function that it returns waits until two regions have that, and then frees the files.
 func (b *builder) publish(ctx context.Context, job *api.ClaimCommitResponse, a *attempt, output *artifact.Source) (func(context.Context), error) {
-	folder, path := a.tree.filesToShip(a.service, output.Manifest)
+	folder, path := a.tree.filesToShip(a.service)
 	if kept, release := a.space.outputs.keep(checkout{dir: folder}, path, output); kept != nil {
 		a.free()
 		output, a.free = kept, release
@@ -290,8 +266,8 @@ func (b *builder) publish(ctx context.Context, job *api.ClaimCommitResponse, a *
 	publishing, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
 	// A builder that is late with its base waits for it. A larger upload would only make a busy line later still.
-	b.fetchBases(publishing, a.service.Name, a.processor, a.space, 1)
-	awaitReady, err := b.stores.publish(publishing, job, output, a.space.earlierFor(a.processor).bases.Held())
+	b.fetchBases(publishing, a.service.Name, a.space, 1)
+	awaitReady, err := b.stores.publish(publishing, job, output, a.space.bases.Held())
 	if err != nil {
 		return nil, err
 	}
@@ -326,18 +302,12 @@ func revisionsToBuild(ctx context.Context, m *mirror, job *api.ClaimCommitRespon
 
 // An attempt is one try at building one commit, in a checkout that it has to itself.
 type attempt struct {
-	builder   *builder
-	space     *workspace
-	mirrors   map[string]*mirror // of the service's repository and its submodules, by address
-	tree      *checkout
-	service   *api.Service
-	commit    string // It is in the mirror. If changes are left out, it is the commit that was made without them.
-	processor string
-	log       io.Writer
-	slots     slots
-	reuse     *reuse // nil unless the checkout is to be kept
-	// unmerged means that the commit is a pin's, and must stay out of the branch's kept sources.
-	unmerged bool
+	space   *workspace
+	tree    checkout
+	service *api.Service
+	commit  string // It is in the mirror. If changes are left out, it is the commit that was made without them.
+	log     io.Writer
+	slots   slots
 	// free releases the checkout, or wherever the output has been moved to.
 	free func()
 }
@@ -354,28 +324,24 @@ func (a attempt) makeOutput(ctx context.Context) (*artifact.Source, error) {
 func (a attempt) makeOutputInSlot(ctx context.Context) (output *artifact.Source, err error) {
 	defer a.slots.giveBack()
 	defer func(before int32) {
-		if _, own := commitFailure(err); own != nil {
-			return
+		if failure, _ := commitFailure(err); failure != "" && a.space.mirror.deletions.Load() != before {
+			err = errors.New("the build failed while this builder's mirror was being replaced")
 		}
-		if a.mirrorDeletions() != before {
-			err = errors.New("the build ran while this builder's mirror was being replaced")
-		}
-		err = cmp.Or(a.space.checkPath(a.tree), err)
-	}(a.mirrorDeletions())
+	}(a.space.mirror.deletions.Load())
 	src := a.service.GetSource()
 	external, err := a.checkOut(ctx)
 	if err != nil {
-		a.tree.mirror.noteFailure(ctx, src, err)
+		a.space.mirror.noteFailure(ctx, src, err)
 		return nil, err
 	}
-	a.tree.mirror.failures.Store(0)
+	a.space.mirror.failures.Store(0)
 	placeholders := a.tree.watchPlaceholders(external)
 	defer placeholders.close()
 	if err := a.runBuildCommand(ctx); err != nil {
 		return nil, err
 	}
 	if buildsImages(a.service) {
-		output, err = a.tree.unpackImage(ctx, a.service, a.processor)
+		output, err = a.tree.unpackImage(ctx, a.service)
 	} else {
 		output, err = a.tree.cut(src.Output)
 	}
@@ -383,9 +349,6 @@ func (a attempt) makeOutputInSlot(ctx context.Context) (output *artifact.Source,
 		return nil, err
 	}
 	if err := placeholders.checkCopies(output); err != nil {
-		return nil, err
-	}
-	if err := a.checkProcessor(output); err != nil {
 		return nil, err
 	}
 	if err := a.runVerifyCommand(ctx); err != nil {
@@ -397,50 +360,27 @@ func (a attempt) makeOutputInSlot(ctx context.Context) (output *artifact.Source,
 	return output, nil
 }
 
-// mirrorDeletions grows whenever a mirror is deleted whose objects the attempt's checkout may borrow.
-func (a attempt) mirrorDeletions() (sum int32) {
-	for _, m := range a.mirrors {
-		sum += m.deletions.Load()
-	}
-	return sum
-}
-
-// checkOut gives the checkout the commit's files and no others, and returns what the build command has yet to fetch.
-func (a attempt) checkOut(ctx context.Context) (_ []externalFile, err error) {
-	a.tree.close()
-	a.space.trash.awaitAtMost(ctx, maxTrashPerJob*cap(a.slots))
-	if err := a.space.makeScratch(a.tree); err != nil {
+// checkOut prepares the checkout, and returns what the build command has yet to fetch. If git fails although the mirror has every file
+// and the disk has room, the commit is at fault: it may have a name that Linux or git does not allow.
+func (a attempt) checkOut(ctx context.Context) ([]externalFile, error) {
+	if err := a.tree.recreate(ctx, objectFormat(a.commit), !a.service.Source.WithoutTags); err != nil {
 		return nil, err
 	}
-	if err := a.choosePath(ctx); err != nil {
+	stopWatching := watchDisk(a.tree.dir)
+	_, err := a.tree.preparer().with("GIT_LFS_SKIP_SMUDGE=1").git(ctx, a.tree.dir, "checkout", "--quiet", "--force", "--detach", a.commit)
+	diskFull := stopWatching()
+	switch exit, exited := errors.AsType[*sandbox.ExitError](err); {
+	case err == nil:
+		return a.tree.externalFiles(ctx, a.service.Source.Paths)
+	case ctx.Err() != nil || !exited || killed(exit):
 		return nil, err
+	case diskFull:
+		return nil, fmt.Errorf("the checkout failed with this builder's disk full: make room in %s", a.space.dir)
 	}
-	// With source.plain_checkout a daemon outside the build can see the files. It is off since it costs a whole checkout and the one path.
-	// Turn it on for `docker run -v`. See journal/workspaces.md.
-	mayHaveExternal := true
-	if a.reuse != nil {
-		err = a.checkOutToKeep(ctx)
-	} else if a.builder.can.overlays && !a.service.Source.PlainCheckout && !a.unmerged {
-		mayHaveExternal, err = a.checkOutKept()
-	} else {
-		err = a.checkOutAfresh(ctx)
+	if damage := a.space.mirror.readFiles(ctx, a.commit); damage != nil {
+		return nil, damage
 	}
-	if err != nil || !mayHaveExternal {
-		return nil, err
-	}
-	return a.fetchExternal(ctx, *a.tree, "", a.service.Source, a.commit)
-}
-
-// checkOutAfresh writes every file.
-func (a attempt) checkOutAfresh(ctx context.Context) error {
-	makeEmpty := a.space.placePlainly
-	if a.builder.can.onePath && !a.service.Source.PlainCheckout {
-		makeEmpty = a.space.showEmpty
-	}
-	if err := makeEmpty(a.tree); err != nil {
-		return err
-	}
-	return a.tree.fill(ctx, a.commit, !a.service.Source.WithoutTags)
+	return nil, badCommit("the commit cannot be checked out: %v", err)
 }
 
 func (a attempt) timeout() time.Duration { return fleet.Millis(a.service.Source.BuildTimeoutMs) }
@@ -451,10 +391,9 @@ func (a attempt) shell(ctx context.Context, command string) (output string, time
 	defer cancel()
 	last := tail.Buffer{MaxBytes: tailBytes}
 	out := io.MultiWriter(&last, a.log)
-	account := a.tree.runner().online().with("FLEETWAVE_COMMIT="+a.commit, "FLEETWAVE_SERVICE="+a.service.Name,
-		"FLEETWAVE_PROCESSOR="+cmp.Or(a.processor, runtime.GOARCH))
+	account := a.tree.account.online().with("FLEETWAVE_COMMIT="+a.commit, "FLEETWAVE_SERVICE="+a.service.Name)
 	stopWatching := watchDisk(a.tree.dir)
-	err = a.run(ctx, account, out, command)
+	err = account.run(ctx, a.tree.dir, out, out, shellArgs(command)...)
 	return last.String(), ctx.Err() != nil, stopWatching(), err
 }
 
@@ -471,7 +410,7 @@ func (a attempt) runBuildCommand(ctx context.Context) error {
 		return fmt.Errorf("the build command failed with this builder's disk full: make room in %s", a.space.dir)
 	case timedOut:
 		return badCommit("the build command was still running after %v: fix it, or raise source.timeout\n%s", a.timeout(), output)
-	case killed(exit) && !a.isRepeat("killed"):
+	case killed(exit) && !a.space.isRepeat(unclearFailure{a.commit, "killed"}):
 		return fmt.Errorf("the build command was killed (%w): is this builder out of memory?", exit)
 	}
 	return badCommit("the build command failed: %v\n%s", exit, output)
@@ -490,22 +429,10 @@ func (a attempt) runVerifyCommand(ctx context.Context) error {
 	if _, exited := errors.AsType[*sandbox.ExitError](err); ctx.Err() != nil || !exited {
 		return err
 	}
-	if diskFull || !a.isRepeat("refused") {
+	if diskFull || !a.space.isRepeat(unclearFailure{a.commit, "refused"}) {
 		return fmt.Errorf("source.verify refused the output (%w): is the disk under %s full, or failing?\n%s", err, a.space.dir, output)
 	}
 	return badCommit("source.verify refused the output, also of a second build: %v\n%s", err, output)
-}
-
-// isRepeat records an unclear failure, and reports whether it has happened before. A ref's workspace lasts for one try, so the
-// service's keeps that record, apart from the branch's own.
-func (a attempt) isRepeat(what string) bool {
-	space := a.space
-	if a.unmerged {
-		ofBranch, release := a.builder.workspace(a.service.Name)
-		defer release()
-		space = ofBranch
-	}
-	return space.isRepeat(unclearFailure{a.commit, what, a.unmerged})
 }
 
 // killed reports whether a command, or the last one that it ran, was ended from outside.

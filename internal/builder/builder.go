@@ -56,9 +56,6 @@ type Config struct {
 	TrustCommitters bool
 	// WebhookListen, if set, is the address for push webhooks. Their senders must know the secret in WebhookSecretFile.
 	WebhookListen, WebhookSecretFile string
-	// Cache, if set, is the URL of a server through which builders share what compilers make. CacheLoginFile has its USER:PASSWORD.
-	// It keeps many builders as warm as one. It is off because it needs that server: set it from the third builder on. See journal/shared-cache.md.
-	Cache, CacheLoginFile string
 }
 
 // controllers is the part of the API that a builder uses.
@@ -66,7 +63,6 @@ type controllers interface {
 	apiconnect.BuildingClient
 	ListServices(context.Context, *api.ListServicesRequest) (*api.ListServicesResponse, error)
 	GetService(context.Context, *api.GetServiceRequest) (*api.GetServiceResponse, error)
-	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
 }
 
 // stores is where builds and their logs go.
@@ -85,28 +81,17 @@ type builder struct {
 	log         *slog.Logger
 	dir         string
 	users       *buildUsers // nil if builds run as the builder
-	cache       *sharedCache
 	counters    counters
-	trash       trash
-	salt        []byte
 	slots       slots
-	can         mounts
-	// lifetime ends when the builder stops. It is for work that outlasts a job, of which background has what nothing else waits for.
-	lifetime   context.Context
-	background sync.WaitGroup
-	// These replace the constants in tests.
-	rewindAfter, slowCheckout time.Duration
+	// rewindAfter replaces the constant in tests.
+	rewindAfter time.Duration
 	// claiming lets one job at a time ask for a commit. Commits that arrive together then go to different builders, and
 	// a builder that freezes while it asks delays at most one.
 	claiming sync.Mutex
 
 	mu         sync.Mutex
 	watchers   map[string]*watcher
-	pollers    map[string]*poller // by address
 	workspaces map[string]*workspace
-	mirrors    map[string]*mirror // by the name of their repository's folder
-	sources    map[sourcesKey]*keptSources
-	inUse      map[string]int     // how many watchers and jobs need each folder
 	setbacks   map[string]setback // by service
 	// revertSetbacks has, by service, the last try at a revert if that has failed. A value is never changed.
 	revertSetbacks map[string]*api.Setback
@@ -124,24 +109,15 @@ func run(ctx context.Context, cfg Config, c controllers, s stores) error {
 		return fmt.Errorf("builder: %w", err)
 	}
 	defer lock.Close()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	b, err := open(ctx, cfg)
+	b, err := open(cfg)
 	if err != nil {
 		return fmt.Errorf("builder: %w", err)
 	}
-	if b.cache, err = b.openSharedCache(cfg); err != nil {
-		return fmt.Errorf("builder: %w", err)
-	}
-	defer b.cache.close()
 	b.controllers, b.stores = c, s
 	cfg.Metrics.AddRole(b.counters.measure)
 	defer func() {
-		stop()
-		b.background.Wait()
 		for _, space := range b.workspaces {
 			space.setBackgroundTask(nil)
-			space.closeSnapshots()
 		}
 	}()
 
@@ -157,7 +133,7 @@ func run(ctx context.Context, cfg Config, c controllers, s stores) error {
 	return group.Wait()
 }
 
-func open(ctx context.Context, cfg Config) (*builder, error) {
+func open(cfg Config) (*builder, error) {
 	data, err := filepath.Abs(cfg.DataDir)
 	if err != nil {
 		return nil, err
@@ -166,21 +142,14 @@ func open(ctx context.Context, cfg Config) (*builder, error) {
 		cfg.Jobs = DefaultJobs
 	}
 	b := &builder{
-		lifetime: ctx, sources: map[sourcesKey]*keptSources{},
 		slots: make(slots, cfg.Jobs), log: cfg.Log, dir: filepath.Join(data, "services"),
 		watchers: map[string]*watcher{}, workspaces: map[string]*workspace{}, setbacks: map[string]setback{},
-		revertSetbacks: map[string]*api.Setback{}, pollers: map[string]*poller{}, mirrors: map[string]*mirror{}, inUse: map[string]int{},
+		revertSetbacks: map[string]*api.Setback{},
 	}
 	if err := os.MkdirAll(b.dir, 0o755); err != nil {
 		return nil, err
 	}
-	if b.salt, err = readSalt(filepath.Join(b.dir, saltName)); err != nil {
-		return nil, err
-	}
-	if err := b.trash.open(filepath.Join(b.dir, trashName)); err != nil {
-		return nil, err
-	}
-	if _, err := self().git(ctx, b.dir, "version"); err != nil {
+	if _, err := self().git(context.Background(), b.dir, "version"); err != nil {
 		return nil, fmt.Errorf("%w: a builder needs git and sh on its PATH", err)
 	}
 	if cfg.BuildUser != "" {
@@ -193,10 +162,6 @@ func open(ctx context.Context, cfg Config) (*builder, error) {
 	} else if lack != nil {
 		b.log.Warn(lack.Error())
 	}
-	if b.can, err = b.tryMounts(); err != nil {
-		b.log.Info("this builder cannot keep sources under an overlay, so each build waits for a whole checkout", "reason", err)
-	}
-	b.discardLeftovers()
 	return b, b.discardForeignWorkspaces()
 }
 
@@ -205,23 +170,21 @@ func (b *builder) followServices(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	failures := retryLog{log: b.log, what: "listing the services"}
-	var services client.ServiceList
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = listEvery {
-		list, err := call(ctx, b.controllers.ListServices, services.Request())
+		list, err := call(ctx, b.controllers.ListServices, &api.ListServicesRequest{})
 		b.counters.hasLeader.Store(err == nil)
 		failures.note(ctx, err)
 		if err != nil {
 			continue
 		}
 		listed := map[string]*api.GetServiceResponse{}
-		services.Take(list)
-		for _, s := range services.ByName {
+		for _, s := range list.Services {
 			if s.Service.GetSource() != nil {
 				listed[s.Service.Name] = s
 			}
 		}
 		b.updateWatchers(ctx, listed, &watching)
-		b.removeUnusedFolders(listed)
+		b.removeUnusedWorkspaces(listed)
 	}
 }
 
@@ -234,8 +197,7 @@ func (f fleetStores) publish(
 	ctx context.Context, job *api.ClaimCommitResponse, build *artifact.Source, bases []*artifact.Source,
 ) (func(context.Context) error, error) {
 	f.awaitTurn(ctx, &api.ExtendClaimRequest{Service: job.Service.Name, Commit: job.Commit.Id, Job: job.Job, Upload: true})
-	registry := publish.ForProcessor(publish.ForJob(f.client, job), processorOf(job, build), job.Processor)
-	p, err := publish.Register(ctx, registry, f.id, job.Service.Name, build, bases...)
+	p, err := publish.Register(ctx, publish.ForCommit(f.client, job.Commit.Id, attemptNumber(job)), f.id, job.Service.Name, build, bases...)
 	if err != nil {
 		return nil, err
 	}
@@ -243,7 +205,7 @@ func (f fleetStores) publish(
 }
 
 func (f fleetStores) fetchBase(ctx context.Context, into *publish.Bases, build string) error {
-	return into.Fetch(ctx, f.client, f.id, build)
+	return into.Fetch(ctx, f.id, build)
 }
 
 // awaitTurn waits while the leader wants more urgent builds stored first. If the leader does not answer, it waits no longer.

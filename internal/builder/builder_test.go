@@ -40,13 +40,10 @@ type world struct {
 	line    []*api.Commit
 	dropped []string
 	live    string // the commit of the stable release
-	rolling string // the commit of the running rollout
-	// otherBranch says that the service file has named another branch.
-	otherBranch bool
-	largest     int // batch
-	claimed     map[string]bool
-	lost        bool
-	full        bool // ObserveCommits refuses
+	largest int    // batch
+	claimed map[string]bool
+	lost    bool
+	full    bool // ObserveCommits refuses
 	// mustWait is the answer to ExtendClaim, whose latest request is extended.
 	mustWait bool
 	extended *api.ExtendClaimRequest
@@ -78,7 +75,7 @@ func newWorld(t *testing.T) *world {
 
 func (w *world) git(args ...string) string {
 	w.t.Helper()
-	out, err := self().with("GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1").git(w.t.Context(), w.repo,
+	out, err := self().with("GIT_CONFIG_GLOBAL=/dev/null").git(w.t.Context(), w.repo,
 		append([]string{"-c", "user.name=Ada", "-c", "user.email=ada@example.com"}, args...)...)
 	if err != nil {
 		w.t.Fatal(err)
@@ -108,22 +105,13 @@ func (w *world) builder(cfg Config) *builder {
 	if cfg.DataDir == "" {
 		cfg.DataDir = w.t.TempDir()
 	}
-	b, err := open(w.t.Context(), cfg)
+	b, err := open(cfg)
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	w.t.Cleanup(func() { // before its folder is removed
-		b.background.Wait()
-		b.trash.awaitAtMost(context.Background(), 0)
-	})
 	b.controllers, b.stores = w, w
 	b.rewindAfter = -1 // The tests of stale answers put it back.
 	return b
-}
-
-func (w *world) mirror(b *builder) *mirror {
-	m, _ := b.mirror(w.service.Source.Repository)
-	return m
 }
 
 // until waits for a condition, which it evaluates with the lock held.
@@ -146,7 +134,7 @@ func (w *world) head() string {
 func (w *world) GetService(_ context.Context, req *api.GetServiceRequest) (*api.GetServiceResponse, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	answer := &api.GetServiceResponse{Service: w.service, Head: w.head(), Dropped: w.dropped, RollingCommit: w.rolling, HeadOfOtherBranch: w.otherBranch}
+	answer := &api.GetServiceResponse{Service: w.service, Head: w.head(), Dropped: w.dropped}
 	answer.Goal = &api.GoalView{Stable: &api.Release{Commit: w.live}}
 	for _, c := range w.line {
 		if req.GetWithBranch() {
@@ -154,17 +142,6 @@ func (w *world) GetService(_ context.Context, req *api.GetServiceRequest) (*api.
 		}
 	}
 	return answer, nil
-}
-
-func (w *world) GetCommit(_ context.Context, req *api.GetCommitRequest) (*api.GetCommitResponse, error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, c := range w.line {
-		if c.Id == req.Commit || slices.Contains(c.Merged, req.Commit) {
-			return &api.GetCommitResponse{Commit: c}, nil
-		}
-	}
-	return nil, wire.Refusal(connect.CodeNotFound, errors.New("no such commit"))
 }
 
 func (w *world) ListServices(ctx context.Context, _ *api.ListServicesRequest) (*api.ListServicesResponse, error) {
@@ -300,8 +277,9 @@ func TestTheControllersFollowTheBranch(t *testing.T) {
 	b := w.builder(Config{})
 	expect := func(want string) {
 		t.Helper()
-		m := w.mirror(b)
-		if err := b.poll(t.Context(), &watcher{service: "web", source: w.service.Source}, m); err != nil {
+		space, release := b.workspace("web")
+		defer release()
+		if err := b.poll(t.Context(), &watcher{service: "web", source: w.service.Source}, space.mirror); err != nil {
 			t.Fatal(err)
 		}
 		var got []string
@@ -402,7 +380,7 @@ func TestAFailureIsBlamedOnTheCommitOrTheBuilder(t *testing.T) {
 		t.Errorf("a lost claim gave %q", got)
 	}
 	w.service.Source.Repository, w.lost = "/nowhere", false
-	if got := w.outcome(b, w.commit("unreachable")); !strings.HasPrefix(got, "let go: git ls-remote") {
+	if got := w.outcome(b, w.commit("unreachable")); !strings.HasPrefix(got, "let go: git fetch") {
 		t.Errorf("an unreachable repository gave %q", got)
 	}
 }
@@ -465,12 +443,13 @@ func TestAnOutputThatFailsVerificationIsNeverPublished(t *testing.T) {
 func TestADamagedMirrorIsReplaced(t *testing.T) {
 	w := newWorld(t)
 	b := w.builder(Config{})
-	m := w.mirror(b)
+	space, release := b.workspace("web")
+	defer release()
 	commit := w.script("echo fine > out")
-	w.outcome(b, w.script("echo other > out"))
+	w.outcome(b, commit)
 
-	blob := w.git("rev-parse", commit+":build")
-	if err := os.Remove(filepath.Join(m.dir, "objects", blob[:2], blob[2:])); err != nil {
+	blob := w.git("rev-parse", "HEAD:build")
+	if err := os.Remove(filepath.Join(space.mirror.dir, "objects", blob[:2], blob[2:])); err != nil {
 		t.Fatal(err)
 	}
 	for range maxMirrorFailures {
@@ -502,7 +481,7 @@ func TestABuildUserCannotReadTheBuildersSecrets(t *testing.T) {
 // The test's own binary stands in for a builder, which is killed while its command's grandchild holds a pipe open.
 func TestABuildDiesWithItsBuilder(t *testing.T) {
 	if os.Getenv("BE_A_BUILDER") != "" {
-		a, _ := new(builder).account("", nil)
+		a, _ := new(builder).account(nil)
 		go self().run(t.Context(), ".", os.Stdout, os.Stdout, "sh", "-c", "(echo 1; sleep 600) & wait")
 		a.run(t.Context(), ".", os.Stdout, os.Stdout, "sh", "-c", "setsid sh -c 'echo 2; sleep 600' & wait")
 		return

@@ -16,10 +16,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// Submodules and Git LFS keep files outside the repository. A checkout has only an empty folder or a pointer in their place, unless the
-// service asks for them. Such a placeholder must never pass for the files.
+// Submodules and Git LFS keep files outside the repository. A checkout has only an empty folder or a pointer in their place, since a
+// build has no login to fetch them with unless its command brings one. Such a placeholder must never pass for the files.
 
 // lfsPointerStart is how every pointer of Git LFS begins.
 const lfsPointerStart = "version https://git-lfs.github.com/spec/"
@@ -31,23 +32,21 @@ const maxPointerBytes = 1024
 type externalFile struct {
 	path      string
 	submodule bool
-	object    string // the submodule's commit, or the id of the pointer in git
 	pointer   string // what a file of Git LFS has in the checkout
 	// twins are the paths of ordinary files with the same contents, such as a test's fixture.
 	twins []string
 }
 
-// externalFiles lists the placeholders in a new checkout, among the paths that matter. It also lists the submodules that the builder
-// fills, even if an earlier build has left files in them.
-func (c checkout) externalFiles(ctx context.Context, matters func(path string, submodule bool) bool, fills func(path string) bool) (files []externalFile, err error) {
-	names, err := c.preparer().git(ctx, c.path(), "ls-files", "-z", "--", ":(attr:filter=lfs)")
+// externalFiles lists the placeholders in a new checkout that a service's paths cover.
+func (c checkout) externalFiles(ctx context.Context, paths []string) (files []externalFile, err error) {
+	names, err := c.preparer().git(ctx, c.dir, "ls-files", "-z", "--", ":(attr:filter=lfs)")
 	if err != nil {
 		return nil, err
 	}
 	if names != "" {
 		// Otherwise `git status`, which build tools run to stamp a version, would open the pointers.
 		const script = `git ls-files -z -- ':(attr:filter=lfs)' | git update-index --assume-unchanged -z --stdin`
-		if err := c.preparer().run(ctx, c.path(), nil, nil, "sh", "-c", script); err != nil {
+		if err := c.preparer().run(ctx, c.dir, nil, nil, "sh", "-c", script); err != nil {
 			return nil, err
 		}
 	}
@@ -55,37 +54,34 @@ func (c checkout) externalFiles(ctx context.Context, matters func(path string, s
 	for name := range strings.SplitSeq(names, "\x00") {
 		inLFS[name] = true
 	}
-	entries, err := c.preparer().git(ctx, c.path(), "ls-files", "-z", "--stage")
-	ordinary := map[string][]string{}
+	entries, err := c.preparer().git(ctx, c.dir, "ls-files", "-z", "--stage")
+	covered := fleet.ParsePaths(paths)
+	objects, ordinary := map[string]string{}, map[string][]string{}
 	for entry := range strings.SplitSeq(entries, "\x00") {
 		head, path, found := strings.Cut(entry, "\t")
-		mode, rest, _ := strings.Cut(head, " ")
-		object, _, _ := strings.Cut(rest, " ")
+		mode, object, _ := strings.Cut(head, " ")
 		switch submodule := mode == submoduleMode; {
 		case !found:
-		case (submodule || inLFS[path]) && matters(path, submodule):
-			files = append(files, externalFile{path: path, submodule: submodule, object: object})
-		case len(names) > 0 && !inLFS[path] && matters(path, false):
+		case (submodule && covered.CoversSubmodule(path)) || (inLFS[path] && covered.Covers(path)):
+			files, objects[path] = append(files, externalFile{path: path, submodule: submodule}), object
+		case len(names) > 0 && !inLFS[path] && covered.Covers(path):
 			ordinary[object] = append(ordinary[object], path)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	root, err := c.open()
+	root, err := os.OpenRoot(c.dir)
 	if err != nil {
 		return nil, err
 	}
 	defer root.Close()
 	// A file that was committed before LFS came to cover it is there in full.
-	files = slices.DeleteFunc(files, func(file externalFile) bool {
-		toFill := file.submodule && fills(file.path)
-		return !toFill && !file.isPlaceholder(root)
-	})
+	files = slices.DeleteFunc(files, func(file externalFile) bool { return !file.isPlaceholder(root) })
 	for i, file := range files {
 		if info, err := root.Lstat(file.path); err == nil && info.Mode().IsRegular() && info.Size() <= maxPointerBytes {
 			text, _ := root.ReadFile(file.path)
-			files[i].pointer, files[i].twins = string(text), ordinary[file.object]
+			files[i].pointer, files[i].twins = string(text), ordinary[objects[file.path]]
 		}
 	}
 	return files, nil
@@ -191,12 +187,12 @@ func commonEnd(a, b string) (n int) {
 }
 
 func (e externalFile) failure() error {
-	what, remedy := "a pointer of Git LFS", "set source.lfs"
+	what := "a pointer of Git LFS"
 	if e.submodule {
-		what, remedy = "an empty submodule", "list it in source.submodules"
+		what = "an empty submodule"
 	}
-	return badCommit("%q is %s, and the build has read it: %s or, "+
-		"if the build does not need it, exclude it in source.paths", e.path, what, remedy)
+	return badCommit("%q is %s, which builders do not fetch, and the build has read it: have source.build fetch it or, "+
+		"if the build does not need it, exclude it in source.paths", e.path, what)
 }
 
 // doubt is no commitError: a sound build gives the same bytes, and nothing may be reverted on a guess.

@@ -3,110 +3,50 @@ package builder
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"maps"
+	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
-	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/support/datadir"
 	"github.com/fleetwave/fleetwave/internal/support/filelock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
+// A builder deletes whatever it does not need in its folder "services". An agent has a folder of that name too, and two builders would
+// build in each other's checkouts. Each of them leaves a lock file, which tells whose a data folder is.
+const lockName, agentLockName = "builder.lock", "agent.lock"
+
 // lockWait is how long a builder waits for the one before it to exit.
 const lockWait = 3 * time.Second
 
+// UsesFolder reports whether a data folder is a builder's.
+func UsesFolder(dataDir string) bool {
+	_, noLock := os.Lstat(filepath.Join(dataDir, lockName))
+	mirrors, _ := filepath.Glob(filepath.Join(dataDir, "services", "*", "mirror.git")) // Version 0.1.0 had no lock.
+	return (noLock == nil || len(mirrors) > 0) && !isAgents(dataDir)
+}
+
+func isAgents(dataDir string) bool {
+	_, err := os.Lstat(filepath.Join(dataDir, agentLockName))
+	return err == nil
+}
+
 // lockFolder keeps a data folder for this builder, until the file is closed.
 func lockFolder(ctx context.Context, dataDir string) (*os.File, error) {
-	if err := datadir.Builder.CheckFree(dataDir); err != nil {
+	if isAgents(dataDir) {
+		return nil, fmt.Errorf("%s is an agent's data folder, since it has %s: give the builder a --data of its own", dataDir, agentLockName)
+	}
+	lock, err := os.OpenFile(filepath.Join(dataDir, lockName), os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, lockWait)
 	defer cancel()
-	for {
-		lock, err := datadir.Builder.Lock(dataDir)
-		if !errors.Is(err, filelock.ErrHeld) || !wait.Sleep(ctx, lookEvery) {
-			return lock, err
+	for errors.Is(filelock.TryLock(lock), filelock.ErrHeld) {
+		if !wait.Sleep(ctx, lookEvery) {
+			lock.Close()
+			return nil, fmt.Errorf("another builder is using %s: give each a --data of its own", dataDir)
 		}
 	}
-}
-
-// The folder "services" has a folder for each service and each repository, and these two.
-const saltName, trashName = ".salt", ".trash"
-
-// folders returns the names of the services' and the repositories' folders.
-func (b *builder) folders() (names []string, err error) {
-	entries, err := os.ReadDir(b.dir)
-	for _, entry := range entries {
-		if name := entry.Name(); name != saltName && name != trashName {
-			names = append(names, name)
-		}
-	}
-	return names, err
-}
-
-// keepFolder keeps one of those from being removed. It needs b.mu, and release takes that.
-func (b *builder) keepFolder(name string) (release func()) {
-	b.inUse[name]++
-	return func() {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		if b.inUse[name]--; b.inUse[name] == 0 {
-			delete(b.inUse, name)
-		}
-	}
-}
-
-// removeUnusedFolders removes the folders of services that are gone, and of repositories and branches that no service names.
-func (b *builder) removeUnusedFolders(listed map[string]*api.GetServiceResponse) {
-	needed, branches := map[string]bool{}, map[string][]string{}
-	for name, s := range listed {
-		needed[name] = true
-		for _, address := range repositoriesOf(s.Service.Source) {
-			branches[address] = append(branches[address], s.Service.Source.Branch)
-		}
-	}
-	names, _ := b.folders()
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	followed := map[*mirror][]string{}
-	for address := range branches {
-		name := b.repositoryName(address)
-		needed[name], followed[b.mirrors[name]] = true, branches[address]
-	}
-	for key, sources := range b.sources {
-		if !slices.Contains(followed[key.mirror], key.branch) {
-			sources.discardFree()
-		}
-	}
-	for _, name := range names {
-		if needed[name] || b.inUse[name] > 0 {
-			continue
-		}
-		if space := b.workspaces[name]; space != nil {
-			space.closeSnapshots()
-		}
-		delete(b.workspaces, name)
-		maps.DeleteFunc(b.sources, func(key sourcesKey, _ *keptSources) bool { return key.mirror == b.mirrors[name] })
-		delete(b.mirrors, name)
-		delete(b.setbacks, name)
-		delete(b.revertSetbacks, name)
-		b.trash.discard(filepath.Join(b.dir, name))
-	}
-}
-
-// leftovers matches what an earlier run has left and this one cannot use: checkouts, which a power cut may have damaged, and the mirror
-// that each service used to have.
-var leftovers = []string{"*/checkout-*", "*/job-*", "*/sources-*", "[^" + repositoryPrefix + "]*/mirror.git"}
-
-func (b *builder) discardLeftovers() {
-	for _, pattern := range leftovers {
-		found, _ := fs.Glob(os.DirFS(b.dir), pattern)
-		for _, name := range found {
-			b.trash.discard(filepath.Join(b.dir, name))
-		}
-	}
+	return lock, nil
 }

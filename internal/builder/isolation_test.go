@@ -96,7 +96,7 @@ func TestABuildCannotTouchTheFilesOrProcessesOfAnotherService(t *testing.T) {
 		}
 	})
 	victim := w.script(`umask 0; echo sound > out; touch ~/cache ` + shared + `
-		echo "victim $$ $HOME $PWD."; until test -e ~/finish; do sleep 0.05; done`)
+		echo "victim $$ $HOME $PWD."; until test -e finish; do sleep 0.05; done`)
 	var building sync.WaitGroup
 	building.Go(func() {
 		if got := w.buildAs(b, "web", victim); got != "sound" {
@@ -110,10 +110,10 @@ func TestABuildCannotTouchTheFilesOrProcessesOfAnotherService(t *testing.T) {
 		return n == 3
 	})
 	dir = strings.TrimSuffix(dir, ".")
-	defer os.WriteFile(filepath.Join(home, "finish"), nil, 0o644)
+	defer os.WriteFile(filepath.Join(dir, "finish"), nil, 0o644)
 
 	attack := w.script(fmt.Sprintf(`exec > out 2> /dev/null; echo tried
-		for path in %s/cache %s/out %s/services/web/job-*/*/out %s; do cat $path > /dev/null && echo read $path; done
+		for path in %s/cache %s/out %s/services/web/mirror.git/HEAD %s; do cat $path > /dev/null && echo read $path; done
 		(echo backdoor > %[2]s/out) && echo replaced the output
 		for p in /proc/[0-9]*; do grep -qa FLEETWAVE_SERVICE=web $p/environ && kill -0 ${p#/proc/} && echo can kill $p; done
 		grep -qa '%[5]s' /proc/%[6]d/cmdline && echo sees the builder
@@ -137,12 +137,8 @@ func TestNothingThatABuildStartedOutlivesIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			b := open(w)
-			dir := "~" // Without a build user that is this test's own home.
-			if b.users == nil {
-				dir = t.TempDir()
-			}
-			dir = w.buildAs(b, "web", w.script(`exec > out; cd `+dir+`; setsid -f flock lock sh -c 'touch started; sleep 60' > /dev/null 2>&1
-				until test -e started; do sleep 0.01; done; pwd`))
+			dir := w.buildAs(b, "web", w.script(`setsid -f flock lock sh -c 'touch started; sleep 60' > /dev/null 2>&1
+				until test -e started; do sleep 0.01; done; pwd > out`))
 			lock, err := os.Open(filepath.Join(dir, "lock"))
 			if err != nil {
 				t.Fatal(err)
@@ -175,7 +171,7 @@ func TestAServiceKeepsItsUserAndCachesButNoneThatWereShared(t *testing.T) {
 func TestNoTwoServicesGetTheSameUser(t *testing.T) {
 	w := newWorld(t)
 	b := w.isolatingBuilder(t.TempDir())
-	b.users.lastUID = b.users.firstUID + 4 // The repository has one too.
+	b.users.lastUID = b.users.firstUID + 3
 	commit, seen := w.script("id -u > out"), map[string]bool{}
 	for _, service := range []string{"a", "b", "c", "d"} {
 		seen[w.buildAs(b, service, commit)] = true
@@ -269,11 +265,11 @@ func TestABuilderThatCannotKeepBuildsApartStartsOnlyIfCommittersAreTrusted(t *te
 	t.Setenv("PATH", broken+":"+os.Getenv("PATH"))
 	for user, remedy := range map[string]string{"": "--build-user", "nobody": "passt"} {
 		cfg := Config{DataDir: data, BuildUser: user, Log: slog.New(slog.DiscardHandler)}
-		if _, err := open(t.Context(), cfg); err == nil || !strings.Contains(err.Error(), remedy) || !strings.Contains(err.Error(), "--trust-committers") {
+		if _, err := open(cfg); err == nil || !strings.Contains(err.Error(), remedy) || !strings.Contains(err.Error(), "--trust-committers") {
 			t.Errorf("with the user %q it gave %v", user, err)
 		}
 		cfg.TrustCommitters = true
-		if _, err := open(t.Context(), cfg); err != nil {
+		if _, err := open(cfg); err != nil {
 			t.Error(err)
 		}
 	}

@@ -3,7 +3,6 @@ package builder
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -32,7 +31,7 @@ const (
 	stallTimeout, maxPatience = 30 * time.Second, gitTimeout
 	// lookEvery is how often a fetch, or a wait for one, checks for a stall.
 	lookEvery = 20 * time.Millisecond
-	// maxMirrorFailures is how many consecutive failures make the builder look for damage in the mirror.
+	// maxMirrorFailures is how many consecutive failures make the builder assume that the mirror is damaged.
 	maxMirrorFailures = 3
 
 	maxTextBytes = 200 // the limit for a commit's subject or author
@@ -40,14 +39,13 @@ const (
 	// the newest maxMergedInFull.
 	maxMerged, maxMergedInFull = 250, 50
 
-	// everyBranch is the branch of a submodule's source. It has no tip.
-	everyBranch = "*"
+	tipRef = "refs/heads/tip"
 	// submoduleMode is the mode of a submodule in git's trees.
 	submoduleMode = "160000"
 )
 
-// A mirror is a bare copy of the branches of one repository that services follow. Checkouts borrow its objects. The remote's address is never written
-// into it, because an address can hold a password and builds can read the mirror.
+// A mirror is a bare copy of one service's branch. Checkouts borrow its objects. The remote's address is never written
+// into it, because an address can hold a password and the service's builds can read the mirror.
 type mirror struct {
 	dir string
 
@@ -59,25 +57,10 @@ type mirror struct {
 	// deletions grows whenever it is deleted. A checkout that was made before then has lost its objects.
 	deletions atomic.Int32
 	fetching  progress
-	answers   answers
 
-	mu        sync.Mutex    // held while fetching, and taken with lock
-	opened    bool          // the repository exists, and has no stale lock files
-	patience  time.Duration // what the next fetch gets, if the last one stalled
-	last      map[fetchKey]fetchResult
-	nextCheck time.Time // for damage
-}
-
-// A fetchKey says what a fetch brings.
-type fetchKey struct {
-	branch   string
-	withTags bool
-}
-
-type fetchResult struct {
-	began, ended time.Time
-	tip          string
-	err          error
+	mu       sync.Mutex    // held while fetching, and taken with lock
+	opened   bool          // the repository exists, and has no stale lock files
+	patience time.Duration // what the next fetch gets, if the last one stalled
 }
 
 var (
@@ -122,46 +105,26 @@ func (m *mirror) git(ctx context.Context, args ...string) (string, error) {
 
 // remoteTip asks the remote where the branch is, which costs it far less than a fetch.
 func remoteTip(ctx context.Context, dir string, src *api.Source) (string, error) {
-	tips, err := remoteBranches(ctx, dir, src.Repository, src.Branch)
-	if err != nil {
-		return "", err
+	tip, err := remoteBranch(ctx, dir, src, src.Branch)
+	if err == nil && tip == "" {
+		err = fmt.Errorf("the repository has no branch %q: push it, or correct source.branch", src.Branch)
 	}
-	return tips.of(src.Branch)
+	return tip, err
 }
 
 // remoteBranch returns the tip of any branch of the remote, or "" if it has no such branch.
 func remoteBranch(ctx context.Context, dir string, src *api.Source, branch string) (string, error) {
-	tips, err := remoteBranches(ctx, dir, src.Repository, branch)
-	return tips["refs/heads/"+branch], err
+	ref := "refs/heads/" + branch
+	refs, err := remoteRefs(ctx, dir, src, "--heads", ref)
+	return refs[ref], err
 }
 
-// tips are the ids of branches, by the names of their refs.
-type tips map[string]string
-
-// of returns a branch's tip. For everyBranch, any will do.
-func (t tips) of(branch string) (string, error) {
-	for ref, tip := range t {
-		if ref == "refs/heads/"+branch || branch == everyBranch {
-			return tip, nil
-		}
-	}
-	return "", fmt.Errorf("the repository has no branch %q: push it, or correct source.branch", branch)
-}
-
-func remoteBranches(ctx context.Context, dir, repository string, branches ...string) (tips, error) {
-	var refs []string
-	for _, branch := range branches {
-		refs = append(refs, "refs/heads/"+branch)
-	}
-	return remoteRefs(ctx, dir, repository, "--heads", refs...)
-}
-
-// remoteRefs returns the ids of the remote's refs whose names end with any of some patterns. Kind is an option of ls-remote.
-func remoteRefs(ctx context.Context, dir, repository, kind string, patterns ...string) (map[string]string, error) {
+// remoteRefs returns the ids of the remote's refs whose names end with a pattern. Kind is an option of ls-remote.
+func remoteRefs(ctx context.Context, dir string, src *api.Source, kind, pattern string) (map[string]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	address, login := hideLogin(repository)
-	out, err := self().with(login...).git(ctx, dir, append([]string{"ls-remote", kind, "--", address}, patterns...)...)
+	address, login := hideLogin(src.Repository)
+	out, err := self().with(login...).git(ctx, dir, "ls-remote", kind, "--", address, pattern)
 	refs := map[string]string{}
 	for line := range strings.Lines(out) {
 		id, name, _ := strings.Cut(strings.TrimSpace(line), "\t")
@@ -172,67 +135,28 @@ func remoteRefs(ctx context.Context, dir, repository, kind string, patterns ...s
 
 // fetch brings the branch up to date, and returns its tip as of some moment after the call began.
 func (m *mirror) fetch(ctx context.Context, src *api.Source) (tip string, err error) {
-	return m.fetchUnlessAt(ctx, src, "")
-}
-
-// fetchUnlessAt is like fetch, but if the last fetch has brought a wanted tip, it returns that at once. Callers share each other's fetches.
-func (m *mirror) fetchUnlessAt(ctx context.Context, src *api.Source, wanted string) (tip string, err error) {
-	called := time.Now()
 	if err := m.lock(ctx); err != nil {
 		return "", err
 	}
 	defer m.mu.Unlock()
-	key := fetchKey{src.Branch, !src.WithoutTags && src.BuildCommand != ""}
-	switch last := m.last[key]; {
-	case last.err != nil && last.ended.After(called):
-		return "", errors.New(last.err.Error()) // Without its type, it is not counted against the mirror again.
-	case last.err == nil && last.began.After(called), wanted != "" && last.tip == wanted:
-		return last.tip, nil
-	}
-	began := time.Now()
-	if tip, err = m.fetchBranch(ctx, src, key.withTags); ctx.Err() == nil {
-		if m.last == nil {
-			m.last = map[fetchKey]fetchResult{}
-		}
-		m.last[key] = fetchResult{began, time.Now(), tip, err}
-	}
-	return tip, err
-}
-
-func (m *mirror) fetchBranch(ctx context.Context, src *api.Source, withTags bool) (tip string, err error) {
 	if err := m.open(ctx, src); err != nil {
 		return "", err
 	}
-	const tags = "+refs/tags/*:refs/tags/*"
-	if src.Branch == everyBranch {
-		return "", m.fetchAndCollect(ctx, src, "+refs/heads/*:refs/remotes/origin/*", tags)
+	refspecs := []string{"+refs/heads/" + src.Branch + ":" + tipRef}
+	if !src.WithoutTags && src.BuildCommand != "" {
+		refspecs = append(refspecs, "+refs/tags/*:refs/tags/*")
 	}
-	// Under its own name, a branch could be what HEAD points to, or clash with one that has been renamed.
-	ref := fmt.Sprintf("refs/heads/tip-%.8x", sha256.Sum256([]byte(src.Branch)))
-	refspecs := []string{"+refs/heads/" + src.Branch + ":" + ref}
-	if withTags {
-		refspecs = append(refspecs, tags)
-	}
-	if err := m.fetchAndCollect(ctx, src, refspecs...); err != nil {
-		return "", err
-	}
-	return m.git(ctx, "rev-parse", "--verify", ref)
-}
-
-// fetchAndCollect fetches, and then lets git collect its garbage if that is due.
-func (m *mirror) fetchAndCollect(ctx context.Context, src *api.Source, refspecs ...string) error {
 	if err := m.fetchLocked(ctx, src, refspecs...); err != nil {
-		return err
+		return "", err
 	}
 	// This can be silent for long, so it is no part of the fetch. If it fails, the mirror only takes more room.
 	if _, err := m.git(ctx, "gc", "--auto", "--quiet"); err != nil {
 		m.opened = false
 	}
-	return nil
+	return m.git(ctx, "rev-parse", "--verify", tipRef)
 }
 
 func (m *mirror) fetchLocked(ctx context.Context, src *api.Source, refspecs ...string) error {
-	m.answers.forget()
 	patience := cmp.Or(m.patience, m.stallAfter, stallTimeout)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -276,7 +200,7 @@ func (m *mirror) obtain(ctx context.Context, src *api.Source, commit string) err
 }
 
 func (m *mirror) has(ctx context.Context, commit string) bool {
-	_, err := m.gitOnce(ctx, "cat-file", "-e", "--end-of-options", commit+"^{commit}")
+	_, err := m.git(ctx, "cat-file", "-e", "--end-of-options", commit+"^{commit}")
 	return err == nil
 }
 
@@ -285,13 +209,7 @@ func (m *mirror) open(ctx context.Context, src *api.Source) error {
 	if m.opened {
 		return nil
 	}
-	if _, err := os.Stat(m.dir); err == nil {
-		_, err := m.git(ctx, "rev-parse", "--git-dir")
-		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
-			m.delete() // Git does not know it for a repository, as after a power cut that came soon after it was made.
-		}
-	}
-	// The repository's folder stays private until buildUsers.admit opens it to its services.
+	// The workspace stays private until buildUsers.admit opens it to the service's user.
 	if err := errors.Join(os.MkdirAll(filepath.Dir(m.dir), 0o700), os.MkdirAll(m.dir, 0o755)); err != nil {
 		return err
 	}
@@ -327,12 +245,9 @@ func objectFormat(id string) string {
 	return "sha1"
 }
 
-// noteFailure is told of every failure of work that uses the mirror. If git keeps failing in it and finds damage, it is deleted,
-// since git repairs nothing. It is kept while the remote does not answer, which may be the cause, and could not replace it.
+// noteFailure is told of every failure of work that uses the mirror. A mirror in which git keeps failing is deleted, since git does not
+// repair damaged objects. It is kept while the remote does not answer, which may be the cause, and could not replace it.
 func (m *mirror) noteFailure(ctx context.Context, src *api.Source, err error) {
-	if err != nil {
-		m.answers.forget() // It may have lost a commit that it had.
-	}
 	if failed, ofGit := errors.AsType[gitError](err); !ofGit || failed.command == "push" || failed.command == "ls-remote" {
 		return
 	}
@@ -341,32 +256,10 @@ func (m *mirror) noteFailure(ctx context.Context, src *api.Source, err error) {
 	}
 	defer m.mu.Unlock()
 	m.failures.Store(0)
-	m.opened, m.last = false, nil
-	if !m.isDamaged(ctx) {
-		return // One service's trouble must not stop the builds of the others.
-	}
-	m.delete()
-}
-
-func (m *mirror) delete() {
-	m.last = nil
-	defer m.answers.forget()
+	m.opened = false
 	m.deletions.Add(1)
 	defer m.deletions.Add(1) // for a checkout that begins meanwhile
 	_ = os.RemoveAll(m.dir)  // If this fails, the next fetch reports it.
-}
-
-// isDamaged reads the whole mirror. That holds up fetches, so it spends at most a tenth of the time on it, and otherwise says no.
-func (m *mirror) isDamaged(ctx context.Context) bool {
-	began := time.Now()
-	if began.Before(m.nextCheck) {
-		return false
-	}
-	if _, err := m.git(ctx, "fsck", "--no-dangling", "--no-progress"); err != nil {
-		return ctx.Err() == nil
-	}
-	m.nextCheck = began.Add(10 * time.Since(began))
-	return false
 }
 
 // readFiles fails unless every file of a commit can be read.
@@ -384,8 +277,6 @@ type branchChange struct {
 	commits   []commit // oldest first, each containing the one before
 	rewritten bool     // a force push has removed the commits after fork
 	fork      string   // the last commit that is still on the branch, or "" if none is
-	// liveAtEpoch is set if the change holds only while no other commit has gone live. It is the epoch of the goal that was looked at.
-	liveAtEpoch uint64
 }
 
 type commit struct {
@@ -420,7 +311,10 @@ func (m *mirror) rewrite(ctx context.Context, src *api.Source, branch []string, 
 	kept := sort.Search(len(branch), func(i int) bool {
 		var contained bool
 		if err == nil && branch[i] != tip {
-			contained, err = m.includes(ctx, tip, branch[i])
+			contained, err = m.ask(ctx, "rev-parse", "--quiet", "--verify", "--end-of-options", branch[i]+"^{commit}")
+		}
+		if contained {
+			contained, err = m.contains(ctx, tip, branch[i])
 		}
 		return !contained
 	})
@@ -473,14 +367,6 @@ func (m *mirror) contains(ctx context.Context, descendant, ancestor string) (boo
 	return m.ask(ctx, "merge-base", "--is-ancestor", ancestor, descendant)
 }
 
-// includes is like contains, for a commit that the mirror may not have.
-func (m *mirror) includes(ctx context.Context, tip, commit string) (bool, error) {
-	if here, err := m.ask(ctx, "rev-parse", "--quiet", "--verify", "--end-of-options", commit+"^{commit}"); err != nil || !here {
-		return false, err
-	}
-	return m.contains(ctx, tip, commit)
-}
-
 // ask runs a command that says no by exiting with 1. Any other failure is no answer.
 func (m *mirror) ask(ctx context.Context, args ...string) (bool, error) {
 	_, err := m.git(ctx, args...)
@@ -490,13 +376,9 @@ func (m *mirror) ask(ctx context.Context, args ...string) (bool, error) {
 	return err == nil, err
 }
 
-// log lists commits, parents before their children. The revisions must be ids.
+// log lists commits, parents before their children.
 func (m *mirror) log(ctx context.Context, revisions ...string) ([]commit, error) {
-	git := m.gitOnce
-	if slices.Contains(revisions, "--ignore-missing") { // What is missing may change.
-		git = m.git
-	}
-	out, err := git(ctx, slices.Concat(
+	out, err := m.git(ctx, slices.Concat(
 		[]string{"log", "-z", "--topo-order", "--reverse", "--no-show-signature", "--format=%H %P%n%an%n%s%n%b"},
 		revisions, []string{"--"})...)
 	if err != nil {
@@ -546,29 +428,14 @@ func (m *mirror) describe(ctx context.Context, c commit, before string) error {
 
 // changedFiles lists the files in which two commits or trees differ. If there are paths, it lists only those that they cover.
 func (m *mirror) changedFiles(ctx context.Context, paths []string, from, to string) (files []string, err error) {
-	changes, err := m.changes(ctx, from, to)
-	covered := fleet.ParsePaths(paths)
-	for _, c := range changes {
-		if covered.Covers(c.path) || (c.submodule && covered.CoversSubmodule(c.path)) {
-			files = append(files, c.path)
+	out, err := m.git(ctx, "diff-tree", "-r", "-z", "--raw", "--ignore-submodules=none", from, to, "--")
+	covered, fields := fleet.ParsePaths(paths), strings.Split(out, "\x00")
+	for i := 1; i < len(fields); i += 2 {
+		modes, name := fields[i-1], fields[i] // The first begins with the file's two modes, as in ":100644 160000 ".
+		submodule := strings.HasPrefix(modes, ":"+submoduleMode) || strings.Contains(modes, " "+submoduleMode+" ")
+		if covered.Covers(name) || (submodule && covered.CoversSubmodule(name)) {
+			files = append(files, name)
 		}
 	}
 	return files, err
-}
-
-type fileChange struct {
-	path      string
-	deleted   bool
-	submodule bool // before or after
-}
-
-func (m *mirror) changes(ctx context.Context, from, to string) (changes []fileChange, err error) {
-	out, err := m.gitOnce(ctx, "diff-tree", "-r", "-z", "--raw", "--ignore-submodules=none", from, to, "--")
-	fields := strings.Split(out, "\x00")
-	for i := 1; i < len(fields); i += 2 {
-		how := fields[i-1] // It begins with the file's two modes, as in ":100644 160000 ", and ends with a letter.
-		submodule := strings.HasPrefix(how, ":"+submoduleMode) || strings.Contains(how, " "+submoduleMode+" ")
-		changes = append(changes, fileChange{fields[i], strings.HasSuffix(how, "D"), submodule})
-	}
-	return changes, err
 }

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
@@ -37,25 +36,11 @@ func (o *outputs) keep(from checkout, output string, source *artifact.Source) (m
 	return source.MovedTo(dir), func() { go removeTree(dir) } // Deleting a large build takes seconds.
 }
 
-// filesToShip returns from where a service's build can be moved: a folder, and a path inside it.
-func (c checkout) filesToShip(service *api.Service, build *artifact.Manifest) (folder, path string) {
-	if buildsImages(service) {
-		return c.scratch, unpackedImage
-	}
-	if c.upper != "" {
-		if inside, err := c.copyUp(service.Source.Output, build); err == nil {
-			return filepath.Dir(c.upper), filepath.Join(filepath.Base(c.upper), inside)
-		}
-	}
-	return c.dir, service.Source.Output
-}
-
 // removeTree removes a folder even if a build has made parts of it read-only. What it cannot remove only takes space.
 func removeTree(dir string) {
 	if os.RemoveAll(dir) == nil {
 		return
 	}
-	_ = os.Chmod(dir, 0o700)
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return

@@ -30,14 +30,12 @@ const (
 type account struct {
 	credential *syscall.Credential // nil for the builder's own
 	env        []string
-	input      io.Reader
-	view       *sandbox.View
 	launch     launcher
 	// launchOnline is set if launch may give a command no network. Git needs none to prepare a checkout.
 	launchOnline launcher
 }
 
-type launcher func(ctx context.Context, c sandbox.Command, stdin io.Reader, stdout, stderr io.Writer) error
+type launcher func(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error
 
 // online returns the account for a command that needs the network.
 func (a account) online() account {
@@ -65,24 +63,18 @@ func (a account) with(env ...string) account {
 	return a
 }
 
-// reading returns the account for one command that is given an input.
-func (a account) reading(input io.Reader) account {
-	a.input = input
-	return a
-}
-
 func (a account) run(ctx context.Context, dir string, stdout, stderr io.Writer, args ...string) error {
-	return a.launch(ctx, sandbox.Command{Args: args, Dir: dir, Env: a.env, User: a.credential, Within: a.view.Do}, a.input, stdout, stderr)
+	return a.launch(ctx, sandbox.Command{Args: args, Dir: dir, Env: a.env, User: a.credential}, stdout, stderr)
 }
 
 // runSandboxed runs a command that a commit can influence. None of its processes outlives it.
-func runSandboxed(ctx context.Context, c sandbox.Command, stdin io.Reader, stdout, stderr io.Writer) error {
-	return c.Run(ctx, stdin, stdout, stderr)
+func runSandboxed(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error {
+	return c.Run(ctx, nil, stdout, stderr)
 }
 
 // runInProcessGroup runs one of the builder's own git commands. Its process group is killed when it ends, or when the
 // builder dies. This is cheaper than a sandbox, which matters because every branch is polled every second.
-func runInProcessGroup(ctx context.Context, c sandbox.Command, stdin io.Reader, stdout, stderr io.Writer) error {
+func runInProcessGroup(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error {
 	// The kernel can tie a child's life to ours, but not a grandchild's. So the group is led by a guard, which kills it
 	// when the guard's input closes: below, or when this process dies.
 	guard := exec.Command("sh", "-c", "read _; kill -s KILL 0")
@@ -102,7 +94,7 @@ func runInProcessGroup(ctx context.Context, c sandbox.Command, stdin io.Reader, 
 	}()
 
 	cmd := exec.CommandContext(ctx, c.Args[0], c.Args[1:]...)
-	cmd.Dir, cmd.Env, cmd.Stdin, cmd.Stdout, cmd.Stderr = c.Dir, c.Env, stdin, stdout, stderr
+	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = c.Dir, c.Env, stdout, stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: guard.Process.Pid}
 	cmd.Cancel, cmd.WaitDelay = killGroup, strayOutputWait
 	return cmd.Run()

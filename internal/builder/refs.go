@@ -2,9 +2,7 @@ package builder
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"strings"
 	"time"
 
@@ -21,21 +19,22 @@ import (
 const (
 	ownRefs         = "refs/fleetwave/"
 	ownRefLife      = 30 * 24 * time.Hour
-	treeBranches    = "refs/heads/" + fleet.TreeBranches
-	treeBranchLife  = 2 * 24 * time.Hour
 	removeRefsEvery = time.Hour
 	// maxRefsPerPush keeps a command line short. The others are removed the next time.
 	maxRefsPerPush = 500
 )
 
-// pushOwnCommits gives each commit a ref in the repository, under ownRefs or treeBranches.
-func (b *builder) pushOwnCommits(ctx context.Context, m *mirror, src *api.Source, under string, commits ...string) error {
-	if !fleet.MayPush(src) {
+// mayPush reports whether a service has let Fleetwave write to its repository.
+func mayPush(src *api.Source) bool { return fleet.RevertsCulprits(src) || fleet.HoldsCommits(src) }
+
+// pushOwnCommits gives each commit a ref in the repository.
+func (b *builder) pushOwnCommits(ctx context.Context, m *mirror, src *api.Source, commits ...string) error {
+	if !mayPush(src) {
 		return errors.New("source.on_culprit is wait, and source.hold is not set")
 	}
 	var refspecs []string
 	for _, id := range commits {
-		refspecs = append(refspecs, id+":"+under+clock.Wall().UTC().Format(time.DateOnly)+"/"+id)
+		refspecs = append(refspecs, id+":"+ownRefs+clock.Wall().UTC().Format(time.DateOnly)+"/"+id)
 	}
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
@@ -47,26 +46,26 @@ func (b *builder) pushOwnCommits(ctx context.Context, m *mirror, src *api.Source
 }
 
 func (b *builder) keepRemovingOldRefs(ctx context.Context, service string, src *api.Source) {
-	m, release := b.mirror(src.Repository)
+	space, release := b.workspace(service)
 	defer release()
-	for fleet.MayPush(src) && wait.Sleep(ctx, removeRefsEvery) {
-		if err := b.removeOldRefs(ctx, m, src); err != nil && ctx.Err() == nil {
+	for mayPush(src) && wait.Sleep(ctx, removeRefsEvery) {
+		if err := b.removeOldRefs(ctx, space.mirror, src); err != nil && ctx.Err() == nil {
 			b.log.Warn("cannot remove the old refs under "+ownRefs, "service", service, "err", err)
 		}
 	}
 }
 
 func (b *builder) removeOldRefs(ctx context.Context, m *mirror, src *api.Source) error {
+	refs, err := remoteRefs(ctx, b.dir, src, "--refs", ownRefs+"*")
+	if err != nil {
+		return err
+	}
 	var deletions []string
-	for under, life := range map[string]time.Duration{ownRefs: ownRefLife, treeBranches: treeBranchLife} {
-		refs, err := remoteRefs(ctx, b.dir, src.Repository, "--refs", under+"*")
-		if err != nil {
-			return err
-		}
-		for ref := range refs {
-			if isOlder(ref, under, life) {
-				deletions = append(deletions, ":"+ref)
-			}
+	for ref := range refs {
+		name, own := strings.CutPrefix(ref, ownRefs)
+		day, _, _ := strings.Cut(name, "/")
+		if pushed, err := time.Parse(time.DateOnly, day); own && err == nil && clock.Wall().Sub(pushed) > ownRefLife {
+			deletions = append(deletions, ":"+ref)
 		}
 	}
 	if len(deletions) == 0 {
@@ -88,34 +87,4 @@ func (b *builder) pushOwnRefs(ctx context.Context, m *mirror, src *api.Source, r
 	args := append([]string{"push", "--quiet", "--no-follow-tags", "--no-verify", "--", address}, refspecs...)
 	_, err = m.account().with(login...).git(ctx, m.dir, args...)
 	return err
-}
-
-func isOlder(ref, under string, life time.Duration) bool {
-	name, own := strings.CutPrefix(ref, under)
-	day, _, _ := strings.Cut(name, "/")
-	pushed, err := time.Parse(time.DateOnly, day)
-	return own && err == nil && clock.Wall().Sub(pushed) > life
-}
-
-// pushForCI pushes a job's trees as branches, in place of building them. Each gets a new commit, so that CI builds it afresh.
-func (b *builder) pushForCI(ctx context.Context, m *mirror, job *api.ClaimCommitResponse, result *api.FinishCommitRequest) error {
-	revisions, err := revisionsToBuild(ctx, m, job)
-	if err != nil {
-		return err
-	}
-	for _, revision := range revisions {
-		message := fmt.Sprintf("Build a tree of %s, to judge or ship %s\n\nRequest: %s", job.Service.Name, fleet.Short(job.Commit.Id), rand.Text())
-		made, err := m.commitTree(ctx, revision, revision, "-m", message)
-		if err != nil {
-			return err
-		}
-		result.Pushed = append(result.Pushed, made)
-	}
-	if len(job.LeaveOut) > 0 {
-		if err := b.pushOwnCommits(ctx, m, job.Service.Source, ownRefs, result.Pushed[0]); err != nil {
-			return err
-		}
-		result.BuiltFrom = result.Pushed[0]
-	}
-	return b.pushOwnCommits(ctx, m, job.Service.Source, treeBranches, result.Pushed...)
 }

@@ -25,9 +25,8 @@ type relocator struct {
 	changed bool
 }
 
-// relocate reports whether it has changed any of the files of a manifest, whose folder has the path inside under root. To the
-// build its path was folder.
-func relocate(root, inside, folder string, files []artifact.File) (changed bool, err error) {
+// relocate reports whether it has changed any of the files of a manifest, whose folder is inside root.
+func relocate(root, folder string, files []artifact.File) (changed bool, err error) {
 	hasVirtualenv := slices.ContainsFunc(files, func(f artifact.File) bool { return path.Base(f.Path) == "pyvenv.cfg" })
 	hasOwnLink := slices.ContainsFunc(files, func(f artifact.File) bool { return isUnder(f.Target, folder) })
 	if !hasVirtualenv && !hasOwnLink {
@@ -39,7 +38,7 @@ func relocate(root, inside, folder string, files []artifact.File) (changed bool,
 	}
 	defer checkout.Close()
 	r := relocator{builtAt: folder}
-	if r.output, err = checkout.OpenRoot(inside); err != nil {
+	if r.output, err = checkout.OpenRoot("." + strings.TrimPrefix(folder, root)); err != nil {
 		return false, err
 	}
 	defer r.output.Close()

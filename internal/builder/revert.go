@@ -85,12 +85,12 @@ func (b *builder) noteRevert(job *api.RevertJob, err error) {
 
 // runRevert reverts a culprit, and tells the controllers once that has been done or refused.
 func (b *builder) runRevert(ctx context.Context, job *api.RevertJob) error {
-	m, release := b.mirror(job.Service.Source.Repository)
+	space, release := b.workspace(job.Service.Name)
 	defer release()
 	log := b.log.With("service", job.Service.Name, "culprit", fleet.Short(job.Culprit.Commit))
 	result := &api.FinishRevertRequest{Service: job.Service.Name, Culprit: job.Culprit.Commit}
 	for refusals := 0; result.Commit == "" && result.Proposal == nil && result.Refusal == ""; {
-		revert, proposal, err := b.tryRevert(ctx, m, job)
+		revert, proposal, err := b.tryRevert(ctx, space.mirror, job)
 		_, refused := errors.AsType[refusal](err)
 		switch {
 		case err == nil && proposal != nil:
@@ -105,7 +105,7 @@ func (b *builder) runRevert(ctx context.Context, job *api.RevertJob) error {
 			wait.Sleep(ctx, retryPause)
 			return nil
 		case !refused:
-			m.noteFailure(ctx, job.Service.Source, err)
+			space.mirror.noteFailure(ctx, job.Service.Source, err)
 			return err
 		case refusals+1 < revertTries:
 			refusals++
@@ -117,7 +117,7 @@ func (b *builder) runRevert(ctx context.Context, job *api.RevertJob) error {
 	}
 
 	// Report the branch now: the revert's build should not wait for the next poll.
-	err := b.poll(ctx, &watcher{service: job.Service.Name, source: job.Service.Source}, m)
+	err := b.poll(ctx, &watcher{service: job.Service.Name, source: job.Service.Source}, space.mirror)
 	if err == nil || result.Refusal != "" {
 		_, err = call(ctx, b.controllers.FinishRevert, result)
 	}

@@ -1,7 +1,6 @@
 package builder
 
 import (
-	"slices"
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
@@ -9,22 +8,15 @@ import (
 
 // A service's command fails at its first failing line. `sh -e` sees to most of that, but goes on after `make && make test` if make fails,
 // and after `make test | tee log`. This file closes those two gaps, for any sh. See journal/failing-lines.md.
-// No rewrite changes what a statement does where -e is off, as it is in a function that is called as a condition.
 
 const (
 	// passOn fails as the command before it did. Unlike that command, it is one at which -e stops.
 	passOn = `(exit $?)`
-
-	// A command that writes to a pipe runs in a process of its own. If -e ends that process, it signals the shell that runs the pipeline,
-	// which may be a subshell. Status 141 means only that the reader, such as head, had read enough.
-	pipelinePrelude = `fleetwave_listen() { fleetwave_shell=$(exec /bin/sh -c 'echo $PPID'); ` +
-		`trap '(echo "fleetwave: a command in a pipeline failed" >&2) || :; exit 1' USR1; return $1; }; ` +
-		`fleetwave_watch() { trap 'case $? in 0 | 141) ;; *) kill -s USR1 $fleetwave_shell ;; esac' EXIT; return $1; }; ` +
-		`fleetwave_done() { trap - EXIT; exit $1; }; `
-	// These call the prelude's functions, and leave $? as it was.
-	beforePipeline = `fleetwave_listen $? && :`
-	beforeWriter   = `fleetwave_watch $? && :`
-	afterWriter    = `fleetwave_done $?`
+	// reportToShell goes before a command in a pipeline, which runs in a process of its own. To follow it with || would turn -e off inside it.
+	reportToShell = `trap 'fleetwave_ended $?' EXIT`
+	// pipelinePrelude goes before a script that has reportToShell. Status 141 means only that the reader, such as head, had read enough.
+	pipelinePrelude = `trap 'echo "fleetwave: a command in a pipeline failed" >&2; exit 1' USR1; ` +
+		`fleetwave_ended() { case $1:$- in 0:* | 141:*) ;; *e*) kill -s USR1 $$ ;; esac; }; `
 )
 
 // shellArgs returns the arguments that run one of a service's commands.
@@ -54,8 +46,8 @@ func parseShell(script string) (*syntax.File, error) {
 	return file, nil
 }
 
-// A strictener rewrites the statements whose failure the script does not deal with. It leaves conditions and substitutions
-// as they are.
+// A strictener rewrites the statements whose failure the script does not deal with. It leaves conditions, functions and
+// substitutions as they are.
 type strictener struct{ changed, hasPipeline bool }
 
 func (s *strictener) lines(lines []*syntax.Stmt) {
@@ -64,8 +56,8 @@ func (s *strictener) lines(lines []*syntax.Stmt) {
 			continue
 		}
 		groupAfterTest(line)
-		escapes := line.Negated || (andList(line) != nil && !isShortIf(line))
-		if s.statement(line); escapes {
+		s.statement(line)
+		if line.Negated || (andList(line) != nil && !beginsWithTest(line)) {
 			s.changed = true
 			*line = *block(copyOf(line), statementOf(passOn))
 		}
@@ -114,20 +106,13 @@ func (s *strictener) statement(stmt *syntax.Stmt) {
 		for _, item := range c.Items {
 			s.lines(item.Stmts)
 		}
-	case *syntax.FuncDecl:
-		s.statement(c.Body)
 	case *syntax.BinaryCmd:
-		isStep := c.Op == syntax.AndStmt && !isShortIf(stmt)
-		s.statement(c.Y)
-		if isStep { // Before &&, -e would be off inside a function or a block. So that becomes a statement of its own.
-			first := c.X
-			s.statement(first)
-			s.changed, c.X = true, statementOf(passOn)
-			*stmt = *block(first, copyOf(stmt))
+		if c.Op == syntax.AndStmt && !beginsWithTest(c.X) {
+			s.statement(c.X)
 		} else if c.Op == syntax.Pipe {
 			s.writer(c.X)
-			*stmt = *block(statementOf(beforePipeline), copyOf(stmt))
 		}
+		s.statement(c.Y)
 	}
 }
 
@@ -140,28 +125,7 @@ func (s *strictener) writer(stmt *syntax.Stmt) {
 	}
 	s.changed, s.hasPipeline = true, true
 	s.statement(stmt)
-	alone := &syntax.Stmt{Cmd: &syntax.Subshell{Stmts: []*syntax.Stmt{copyOf(stmt)}}} // It may exit, or set a trap.
-	*stmt = *block(statementOf(beforeWriter), alone, statementOf(afterWriter))
-}
-
-// isShortIf reports whether a list like `a && b` expects that a may fail.
-func isShortIf(list *syntax.Stmt) bool { return beginsWithTest(list) || endsWithJump(list) }
-
-// endsWithJump reports whether a statement is like `curl "$url" && break`. The lines after that are there for when it fails.
-func endsWithJump(stmt *syntax.Stmt) bool {
-	switch c := stmt.Cmd.(type) {
-	case *syntax.BinaryCmd:
-		return c.Op == syntax.AndStmt && endsWithJump(c.Y)
-	case *syntax.Block:
-		return len(c.Stmts) > 0 && endsWithJump(c.Stmts[len(c.Stmts)-1])
-	case *syntax.CallExpr:
-		return calls(c, "return", "exit", "break", "continue")
-	}
-	return false
-}
-
-func calls(c *syntax.CallExpr, anyOf ...string) bool {
-	return len(c.Args) > 0 && slices.Contains(anyOf, c.Args[0].Lit())
+	*stmt = *block(statementOf(reportToShell), copyOf(stmt))
 }
 
 // beginsWithTest reports whether a statement is like `[ -f x ] && cp x out`, which is how people write a short if.
@@ -170,7 +134,7 @@ func beginsWithTest(stmt *syntax.Stmt) bool {
 	case *syntax.BinaryCmd:
 		return c.Op != syntax.Pipe && beginsWithTest(c.X)
 	case *syntax.CallExpr:
-		return calls(c, "[", "[[", "test")
+		return len(c.Args) > 0 && (c.Args[0].Lit() == "[" || c.Args[0].Lit() == "[[" || c.Args[0].Lit() == "test")
 	case *syntax.TestClause:
 		return true
 	}

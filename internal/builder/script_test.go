@@ -52,23 +52,8 @@ func TestACommandEndsAtItsFirstFailingLine(t *testing.T) {
 		"cat <<E | tr a b\na $((1+1))\nE\necho c && :":   "b 2 c end",
 		"true && cat <<'E'\n$a && b\nE\necho `echo c`":   "$a && b c end",
 		"cat <<-A && cat <<B\n\ta\n\tA\nb\nB":            "a b end",
+		"f() { false && true; echo in; }\nf | cat":       "in end",
 		"echo a 2>&1 | while read x; do echo $x$x; done": "aa end",
-
-		"f() { false && true; echo in; }\nf":                          fails,
-		"f() { false && true; echo in; }\nf | cat":                    fails,
-		"f() (false | cat; echo in)\nf":                               fails,
-		"f() { false | cat; }\ng() { f; echo in; }\ng 2>&1 | tail -0": fails,
-		"f() { false; echo in; }\nf && true":                          fails,
-		"{ false; true; } && true":                                    fails,
-		"f() { false | cat; }\nx=$(set -e; f)":                        fails,
-		"f() { false | cat; }\nf &\nwait $!":                          fails,
-		"f() { false | cat; }\nx=$(f) || true":                        "end",
-		"f() { false && true; }\nif f; then :; else echo no; fi":      "no end",
-		"f() { exit 3 | cat; }\nif f; then echo yes; fi":              "yes end",
-		"f() { ! true; }\nf || echo no":                               "no end",
-		"f() { false && return; echo other; }\nf":                     "other end",
-		"for c in false true; do $c && { echo ok; break; }; done":     "ok end",
-		"(exit 3) || echo $? | cat":                                   "3 end",
 	} {
 		for _, shell := range []string{"sh", "bash"} {
 			if _, err := exec.LookPath(shell); err != nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // replica copies the repository as it is now.
@@ -20,9 +19,10 @@ func (w revertWorld) replica() string {
 // pollAt has a builder poll once, with another repository answering for the service's.
 func (w revertWorld) pollAt(repository string, b *builder, watching *watcher) error {
 	w.service.Source.Repository = repository
-	m, _ := b.mirror(w.origin) // Replicas have one address.
+	space, release := b.workspace("web")
+	defer release()
 	b.rewindAfter, watching.service, watching.source = rewindAfter, "web", w.service.Source
-	return b.poll(w.t.Context(), watching, m)
+	return b.poll(w.t.Context(), watching, space.mirror)
 }
 
 func TestAnEarlierTipDropsNothing(t *testing.T) {
@@ -74,65 +74,36 @@ func TestAnEarlierTipIsAForcePushOnceItHasLasted(t *testing.T) {
 	}
 }
 
-// believes reports whether a builder follows a repository that has shown the same tip for an hour.
-func (w revertWorld) believes(b *builder, repository string) bool {
-	head, watching := w.head(), &watcher{}
-	w.pollAt(repository, b, watching)
-	watching.doubt.lasted = time.Hour
-	w.pollAt(repository, b, watching)
-	return w.head() != head
-}
-
-func TestAnEarlierTipNeverDropsALiveCommit(t *testing.T) {
+func TestAnEarlierTipNeverUndoesALiveRevert(t *testing.T) {
 	w := newRevertWorld(t)
 	warm := w.builder(Config{})
-	replicas := map[string]string{"from before the first known commit": w.replica()}
-	first := w.change("b.txt", "known")
+	believes := func(b *builder, repository string) bool {
+		head, watching := w.head(), &watcher{}
+		w.pollAt(repository, b, watching)
+		watching.doubt.lasted = time.Hour
+		w.pollAt(repository, b, watching)
+		return w.head() != head
+	}
 	w.report()
-	replicas["at the first known commit"] = w.replica()
+	beforeBad := w.replica()
 	bad := w.change("b.txt", "bad")
-	replicas["at a commit that only a merge has brought in"] = w.replica()
-	w.git("reset", "--hard", first)
-	w.commit("mine")
-	w.git("merge", bad, "-m", "careless pull")
-	w.git("push", "origin", "main")
-	replicas["from before a revert"] = w.replica()
+	withBad := w.replica()
 	w.git("revert", "--no-edit", bad)
 	w.git("push", "origin", "main")
-	w.believes(warm, w.origin)
+	believes(warm, w.origin)
+	w.live = w.head()
 
-	for _, now := range [][2]string{{w.head(), ""}, {first, w.head()}} {
-		w.live, w.rolling = now[0], now[1]
-		for name, replica := range replicas {
-			if w.believes(warm, replica) || w.believes(w.builder(Config{}), replica) {
-				t.Fatalf("a replica %s was believed", name)
-			}
-		}
+	if believes(warm, withBad) || believes(w.builder(Config{}), withBad) {
+		t.Fatal("the branch went back to the reverted commit")
 	}
-}
-
-func TestLiveCommitsAreDroppedOnNewEvidence(t *testing.T) {
-	for name, evidence := range map[string]func(w revertWorld, first string){
-		"a commit on top": func(w revertWorld, _ string) { w.commit("it was meant") },
-		"a rollback":      func(w revertWorld, first string) { w.live = first },
-		"another branch":  func(w revertWorld, _ string) { w.otherBranch = true },
-		"an unrelated history that names the head": func(w revertWorld, _ string) {
-			w.git("checkout", "--orphan", "fresh")
-			w.commit("Drop " + fleet.Short(w.live))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newRevertWorld(t)
-			first := w.report().Id
-			w.change("b.txt", "second")
-			w.live = w.report().Id
-			w.git("reset", "--hard", first)
-			evidence(w, first)
-			w.git("push", "--force", "origin", "HEAD:main")
-			if !w.believes(w.builder(Config{}), w.replica()) {
-				t.Error("it was not believed")
-			}
-		})
+	if !believes(warm, beforeBad) {
+		t.Fatal("a force push that takes away both the commit and its revert was not believed")
+	}
+	w.git("reset", "--hard", bad)
+	w.git("commit", "--allow-empty", "-m", "it was meant")
+	w.git("push", "--force", "origin", "main")
+	if !believes(warm, w.origin) {
+		t.Error("a new commit on top was not believed")
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/publish"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // claim has a builder build a commit, beside a control if there is one, and without some earlier commits.
@@ -196,8 +195,9 @@ func TestOnlyOldRefsOfFleetwavesOwnAreRemoved(t *testing.T) {
 		w.git("-C", w.origin, "update-ref", ref, "main")
 	}
 	b := w.builder(Config{})
-	m := w.mirror(b)
-	if err := b.removeOldRefs(t.Context(), m, w.service.Source); err != nil {
+	space, release := b.workspace("web")
+	defer release()
+	if err := b.removeOldRefs(t.Context(), space.mirror, w.service.Source); err != nil {
 		t.Fatal(err)
 	}
 	if got := strings.Fields(w.git("-C", w.origin, "for-each-ref", "--format=%(refname)")); !slices.Equal(got, kept) {
@@ -212,7 +212,7 @@ func (acceptingRegistry) RegisterBuild(context.Context, *api.RegisterBuildReques
 }
 
 func TestABuildIsRegisteredWithItsCommitAndAttempt(t *testing.T) {
-	registry := publish.ForCommit(acceptingRegistry{}, "abc", fleet.Attempt(&api.ClaimCommitResponse{Commit: &api.Commit{Rebuilds: 2}}))
+	registry := publish.ForCommit(acceptingRegistry{}, "abc", attemptNumber(&api.ClaimCommitResponse{Commit: &api.Commit{Rebuilds: 2}}))
 	req := &api.RegisterBuildRequest{}
 	if _, err := registry.RegisterBuild(t.Context(), req); err != nil || req.Commit != "abc" || req.Attempt != 3 {
 		t.Errorf("the request is %v, and the error %v", req, err)

@@ -33,8 +33,9 @@ func (w revertWorld) mergeAs(author string, branches ...string) string {
 func (w revertWorld) report() *api.Commit {
 	w.t.Helper()
 	b := w.builder(Config{})
-	m := w.mirror(b)
-	if err := b.poll(w.t.Context(), &watcher{service: "web", source: w.service.Source}, m); err != nil {
+	space, release := b.workspace("web")
+	defer release()
+	if err := b.poll(w.t.Context(), &watcher{service: "web", source: w.service.Source}, space.mirror); err != nil {
 		w.t.Fatal(err)
 	}
 	return w.line[len(w.line)-1]

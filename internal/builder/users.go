@@ -98,9 +98,8 @@ func (u *buildUsers) uidOf(dir string) uint32 {
 	return stat.Gid
 }
 
-// admit makes a workspace ready for the builds of its service, and returns their account. That may also read some other folders,
-// which must have been admitted before.
-func (u *buildUsers) admit(dir string, readable ...string) (account, error) {
+// admit makes a workspace ready for the builds of its service, and returns their account.
+func (u *buildUsers) admit(dir string) (account, error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	uid := u.uidOf(dir)
@@ -113,7 +112,7 @@ func (u *buildUsers) admit(dir string, readable ...string) (account, error) {
 			return account{}, err
 		}
 	}
-	a := u.account(uid, dir, readable...)
+	a := u.account(uid, dir)
 	return a, errors.Join(os.Chmod(dir, 0o750), a.mkdir(homeIn(dir)))
 }
 
@@ -142,35 +141,28 @@ func homeIn(workspace string) string { return filepath.Join(workspace, "home") }
 
 // account returns the account of a build user. It has none of the builder's environment, which may hold credentials for
 // git.
-func (u *buildUsers) account(uid uint32, workspace string, readable ...string) account {
-	groups := []uint32{uid}
-	for _, dir := range readable {
-		if group := u.uidOf(dir); group != 0 {
-			groups = append(groups, group)
-		}
-	}
-	folders := append([]string{workspace}, readable...)
+func (u *buildUsers) account(uid uint32, workspace string) account {
 	return account{
-		credential: &syscall.Credential{Uid: uid, Gid: u.group, Groups: groups},
+		credential: &syscall.Credential{Uid: uid, Gid: u.group, Groups: []uint32{uid}},
 		env: []string{
 			"HOME=" + homeIn(workspace), "USER=" + u.name, "LOGNAME=" + u.name, "PATH=" + os.Getenv("PATH"), "LANG=C.UTF-8",
 		},
-		launch: u.launcher(folders, sandbox.NoNetwork), launchOnline: u.launcher(folders, sandbox.OwnNetwork),
+		launch: u.launcher(workspace, sandbox.NoNetwork), launchOnline: u.launcher(workspace, sandbox.OwnNetwork),
 	}
 }
 
-func (u *buildUsers) launcher(folders []string, network sandbox.Network) launcher {
+func (u *buildUsers) launcher(workspace string, network sandbox.Network) launcher {
 	if !u.networks {
 		network = sandbox.SharedNetwork
 	}
-	return func(ctx context.Context, c sandbox.Command, stdin io.Reader, stdout, stderr io.Writer) error {
-		return u.launch(ctx, folders, network, c, stdin, stdout, stderr)
+	return func(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error {
+		return u.launch(ctx, workspace, network, c, stdout, stderr)
 	}
 }
 
 // launch runs a command with a temporary folder that lasts as long as it does. The folder is new each time because the
-// sandbox may have to make mount points in it, as root. The command needs some folders, of which its workspace is the first.
-func (u *buildUsers) launch(ctx context.Context, folders []string, network sandbox.Network, c sandbox.Command, stdin io.Reader, stdout, stderr io.Writer) error {
+// sandbox may have to make mount points in it, as root.
+func (u *buildUsers) launch(ctx context.Context, workspace string, network sandbox.Network, c sandbox.Command, stdout, stderr io.Writer) error {
 	tmp, err := os.MkdirTemp(u.temporary, "")
 	if err != nil {
 		return err
@@ -181,14 +173,14 @@ func (u *buildUsers) launch(ctx context.Context, folders []string, network sandb
 	}
 	if !u.namespaces {
 		c.Env = append([]string{"TMPDIR=" + tmp}, c.Env...)
-		return c.Run(ctx, stdin, stdout, stderr)
+		return c.Run(ctx, nil, stdout, stderr)
 	}
 
 	// Tools such as ssh and Java look their user up, so the command is shown a list of users that has it.
 	passwd := tmp + ".passwd"
 	defer os.Remove(passwd)
 	others, _ := os.ReadFile("/etc/passwd")
-	entries := fmt.Appendf(nil, "%s:x:%d:%d::%s:/bin/sh\n%s", u.name, c.User.Uid, c.User.Gid, homeIn(folders[0]), others)
+	entries := fmt.Appendf(nil, "%s:x:%d:%d::%s:/bin/sh\n%s", u.name, c.User.Uid, c.User.Gid, homeIn(workspace), others)
 	if err := errors.Join(os.WriteFile(passwd, entries, 0o644), os.Chmod(passwd, 0o644)); err != nil {
 		return err
 	}
@@ -196,37 +188,28 @@ func (u *buildUsers) launch(ctx context.Context, folders []string, network sandb
 		{Source: tmp, Target: "/tmp"}, {Source: tmp, Target: "/var/tmp"},
 		{Target: "/dev/shm"}, {Target: "/dev/mqueue"}, {Target: "/run/lock"},
 		{Source: passwd, Target: "/etc/passwd"},
+		{Source: workspace, Target: workspace, Create: true}, // The workspace may lie under one of the folders that are replaced above.
 	}}
-	for _, dir := range folders { // They may lie under one of those that are replaced above.
-		c.Namespaces.Mounts = append(c.Namespaces.Mounts, sandbox.Mount{Source: dir, Target: dir, Create: true})
-	}
-	return c.Run(ctx, stdin, stdout, stderr)
+	return c.Run(ctx, nil, stdout, stderr)
 }
 
-// account returns the account for the commands in a service's or a repository's folder, which may read some mirrors.
-func (b *builder) account(dir string, mirrors map[string]*mirror) (account, error) {
-	if b.users == nil {
-		a := self()
-		a.launch = runSandboxed
-		return a, nil
+// account returns the account for the builds in a workspace.
+func (b *builder) account(space *workspace) (account, error) {
+	if b.users != nil {
+		return b.users.admit(space.dir)
 	}
-	var readable []string
-	for _, m := range mirrors {
-		if _, err := b.users.admit(filepath.Dir(m.dir)); err != nil {
-			return account{}, err
-		}
-		readable = append(readable, filepath.Dir(m.dir))
-	}
-	return b.users.admit(dir, readable...)
+	a := self()
+	a.launch = runSandboxed
+	return a, nil
 }
 
 // discardForeignWorkspaces removes the workspaces that were made with --build-user if it is now unset, and the reverse.
 // Files that builds wrote while they could reach each other cannot be trusted, and the builder's own user must not run
 // git in a checkout that a less trusted user wrote.
 func (b *builder) discardForeignWorkspaces() error {
-	names, err := b.folders()
-	for _, name := range names {
-		dir := filepath.Join(b.dir, name)
+	entries, err := os.ReadDir(b.dir)
+	for _, entry := range entries {
+		dir := filepath.Join(b.dir, entry.Name())
 		_, noHome := os.Lstat(homeIn(dir))
 		if b.users == nil && noHome == nil || b.users != nil && b.users.uidOf(dir) == 0 {
 			err = errors.Join(err, os.RemoveAll(dir))

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,22 +38,17 @@ func summarize(err error) string {
 
 // A watcher follows one service's branch.
 type watcher struct {
-	service   string
-	source    *api.Source
-	head      atomic.Value              // string: the controllers' newest commit, possibly outdated; only used to skip needless fetches
-	bases     atomic.Value              // map[string][]string: by processor, the builds that outputs should be uploaded against, most needed first
-	read      atomic.Value              // time.Time: when the controllers were last found to know the whole branch
-	failure   atomic.Value              // string: why the last poll failed, or ""
-	polling   atomic.Pointer[time.Time] // when the running poll began
-	frozen    atomic.Bool               // whether the service was frozen when it was last listed
-	asked     atomic.Bool               // whether the controllers want known commits compared with source.in_order
-	doubt     doubt                     // only polls use it
-	nudged    chan struct{}             // its poller's
-	sightings chan sighting
-	stop      context.CancelFunc
-
-	unmergedPins atomic.Value           // []*api.Pin: those whose changes the controllers want found on the branch
-	searchedTo   map[mergeSearch]string // the head up to which each has been looked for; only polls use it
+	service string
+	source  *api.Source
+	head    atomic.Value              // string: the controllers' newest commit, possibly outdated; only used to skip needless fetches
+	bases   atomic.Value              // []string: the builds that outputs should be uploaded against, most needed first
+	read    atomic.Value              // time.Time: when the controllers were last found to know the whole branch
+	failure atomic.Value              // string: why the last poll failed, or ""
+	polling atomic.Pointer[time.Time] // when the running poll began
+	frozen  atomic.Bool               // whether the service was frozen when it was last listed
+	doubt   doubt                     // only polls use it
+	nudged  chan struct{}
+	stop    context.CancelFunc
 }
 
 // updateWatchers starts and stops watchers to match the services.
@@ -66,59 +61,23 @@ func (b *builder) updateWatchers(ctx context.Context, listed map[string]*api.Get
 			delete(b.watchers, name)
 		}
 	}
-	byAddress := map[string][]*watcher{}
 	for name, s := range listed {
-		if b.watchers[name] == nil {
-			b.watchers[name] = b.startWatcher(ctx, s.Service, watching)
+		if w := b.watchers[name]; w != nil {
+			w.update(s)
+			continue
 		}
-		w := b.watchers[name]
-		w.update(s)
-		byAddress[w.source.Repository] = append(byAddress[w.source.Repository], w)
-	}
-	for address, p := range b.pollers {
-		if watchers := byAddress[address]; watchers != nil {
-			p.watchers = watchers
-		} else {
-			p.stop()
-			delete(b.pollers, address)
-		}
-	}
-}
-
-// startWatcher also starts its poller if need be. Neither does anything until b.mu has been released.
-func (b *builder) startWatcher(ctx context.Context, service *api.Service, watching *sync.WaitGroup) *watcher {
-	address := service.Source.Repository
-	p := b.pollers[address]
-	if p == nil {
 		ctx, stop := context.WithCancel(ctx)
-		p = &poller{address: address, nudged: make(chan struct{}, 1), stop: stop}
-		b.pollers[address] = p
-		watching.Go(func() { b.keepPolling(ctx, p) })
-	} else {
-		wait.Nudge(p.nudged)
+		w := &watcher{service: name, source: s.Service.Source, nudged: make(chan struct{}, 1), stop: stop}
+		w.update(s)
+		b.watchers[name] = w
+		watching.Go(func() { b.watch(ctx, w) })
+		watching.Go(func() { b.keepRemovingOldRefs(ctx, name, w.source) })
 	}
-	ctx, stop := context.WithCancel(ctx)
-	w := &watcher{service: service.Name, source: service.Source, nudged: p.nudged, sightings: make(chan sighting, 1), stop: stop}
-	watching.Go(func() { b.watch(ctx, w) })
-	watching.Go(func() { b.keepRemovingOldRefs(ctx, w.service, w.source) })
-	return w
 }
 
 func (w *watcher) update(listed *api.GetServiceResponse) {
 	w.head.Store(listed.Head)
-	bases := map[string][]string{}
-	for _, processor := range append([]string{""}, w.source.GetProcessors()...) {
-		for _, base := range listed.Bases {
-			if own := fleet.BuildFor(listed.Bundles, base, processor); own != "" {
-				bases[processor] = append(bases[processor], own)
-			}
-		}
-	}
-	w.bases.Store(bases)
-	if before, _ := w.unmergedPins.Swap(listed.UnmergedPins).([]*api.Pin); len(listed.UnmergedPins) > len(before) {
-		wait.Nudge(w.nudged)
-	}
-	w.asked.Store(len(listed.OrderUnknown) > 0)
+	w.bases.Store(listed.Bases)
 	// After a thaw, commits may be waiting for a fresh look at the branch.
 	if frozen := listed.FrozenBecause != ""; w.frozen.Swap(frozen) && !frozen {
 		wait.Nudge(w.nudged)
@@ -126,28 +85,28 @@ func (w *watcher) update(listed *api.GetServiceResponse) {
 }
 
 // fetchBases fetches up to so many of the builds that a service's outputs should be uploaded against, unless it has them.
-func (b *builder) fetchBases(ctx context.Context, service, processor string, space *workspace, most int) {
+func (b *builder) fetchBases(ctx context.Context, service string, space *workspace, most int) {
 	b.mu.Lock()
 	w := b.watchers[service]
 	b.mu.Unlock()
 	if w == nil {
 		return
 	}
-	wanted := w.bases.Load().(map[string][]string)[processor]
+	wanted := w.bases.Load().([]string)
 	for _, build := range wanted[:min(most, len(wanted))] {
-		if err := b.stores.fetchBase(ctx, &space.earlierFor(processor).bases, build); err != nil && ctx.Err() == nil {
+		if err := b.stores.fetchBase(ctx, &space.bases, build); err != nil && ctx.Err() == nil {
 			b.log.Warn("cannot fetch the build that uploads should be deltas against", "service", service, "err", err)
 		}
 	}
 }
 
-// nudge makes the pollers of a branch poll now.
+// nudge makes the watchers of a branch poll now.
 func (b *builder) nudge(branch string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, p := range b.pollers {
-		if slices.ContainsFunc(p.watchers, func(w *watcher) bool { return w.source.Branch == branch }) {
-			wait.Nudge(p.nudged)
+	for _, w := range b.watchers {
+		if w.source.Branch == branch {
+			wait.Nudge(w.nudged)
 		}
 	}
 }
@@ -178,67 +137,55 @@ func (b *builder) branches() *api.ClaimCommitRequest {
 }
 
 func (b *builder) watch(ctx context.Context, w *watcher) {
-	m, release := b.mirror(w.source.Repository)
+	space, release := b.workspace(w.service)
 	defer release()
 	failures := retryLog{log: b.log.With("service", w.service), what: "watching the branch"}
-	var lookAgain <-chan time.Time
 	for {
-		var seen sighting
-		select {
-		case <-ctx.Done():
-			return
-		case <-lookAgain:
-			wait.Nudge(w.nudged)
-			continue
-		case seen = <-w.sightings:
-		}
-		w.polling.Store(&seen.asked)
-		err := b.follow(ctx, w, m, seen)
+		// The jitter spreads the polls of several builders, so that together they see a commit sooner.
+		began, every := time.Now(), fleet.Millis(w.source.PollMs)
+		every -= rand.N(every/4 + 1)
+		w.polling.Store(&began)
+		err := b.poll(ctx, w, space.mirror)
 		w.polling.Store(nil)
 		failures.note(ctx, err)
-		m.noteFailure(ctx, w.source, err)
+		space.mirror.noteFailure(ctx, w.source, err)
 		// The controllers need not be told that they did not answer. A refusal is another matter: the next poll will get it too.
 		summary := ""
 		if code := connect.CodeOf(err); err != nil && code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded {
 			summary = summarize(err)
 		}
 		w.failure.Store(summary)
-		lookAgain = nil
 		if _, inDoubt := errors.AsType[staleTip](err); inDoubt {
-			lookAgain = time.After(doubtPoll)
+			every = min(every, doubtPoll)
+		}
+		if !wait.SleepUnless(ctx, every-time.Since(began), w.nudged) {
+			return
 		}
 	}
 }
 
-// poll looks at the branch now, and follows it.
+// poll reports to the controllers any commits on the branch that they do not know yet.
 func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
-	seen := sighting{asked: time.Now()}
-	seen.tip, seen.err = remoteTip(ctx, b.dir, w.source)
-	return b.follow(ctx, w, m, seen)
-}
-
-// follow reports to the controllers any commits on the branch that they do not know yet.
-func (b *builder) follow(ctx context.Context, w *watcher, m *mirror, seen sighting) error {
-	if seen.err != nil {
-		return seen.err
-	} else if seen.tip == w.head.Load() && !w.asked.Load() && !w.unsearched(seen.tip) {
-		w.upToDate(seen.asked)
+	began := time.Now()
+	if tip, err := remoteTip(ctx, b.dir, w.source); err != nil {
+		return err
+	} else if tip == w.head.Load() {
+		w.upToDate(began)
 		return nil
 	}
+	// Read the controllers' head before fetching the tip. In the other order, a commit that another builder reported in
+	// between would seem to have been removed by a force push.
 	known, err := call(ctx, b.controllers.GetService, &api.GetServiceRequest{Service: w.service})
 	if err != nil || !proto.Equal(known.Service.GetSource(), w.source) {
 		return err
 	}
-	tip, err := m.tipAfter(ctx, w.source, known.Head, seen.tip)
+	tip, err := m.fetch(ctx, w.source)
 	if err != nil {
 		return err
 	}
 	found, err := b.findChange(ctx, w, m, known.Head, tip)
 	if err == nil {
-		err = b.observe(ctx, w, m, known, found)
-	}
-	if err == nil && !found.rewritten { // Otherwise some of them may be gone.
-		err = b.reportOrder(ctx, m, known, tip)
+		err = b.observe(ctx, w, m, known.Head, found)
 	}
 	if err != nil {
 		if b.headHasMoved(ctx, w.service, known.Head) {
@@ -247,21 +194,8 @@ func (b *builder) follow(ctx context.Context, w *watcher, m *mirror, seen sighti
 		return err
 	}
 	w.head.Store(tip)
-	w.upToDate(seen.asked)
-	return b.reportMerges(ctx, w, m, tip)
-}
-
-// tipAfter returns a tip that contains the controllers' head, or else one that was fetched after that head was read. With an earlier
-// one, a commit that another builder reported in between would seem to have been removed by a force push.
-func (m *mirror) tipAfter(ctx context.Context, src *api.Source, head, seen string) (string, error) {
-	tip, err := m.fetchUnlessAt(ctx, src, seen)
-	if err != nil || tip == head {
-		return tip, err
-	}
-	if commits, err := m.since(ctx, head, tip); err != nil || len(commits) > 0 {
-		return tip, err
-	}
-	return m.fetch(ctx, src)
+	w.upToDate(began)
+	return nil
 }
 
 // upToDate records that the controllers had the whole branch at some time.
@@ -284,17 +218,10 @@ func (b *builder) findChange(ctx context.Context, w *watcher, m *mirror, head, t
 	} else if known.Head != head {
 		return branchChange{}, errors.New("the controllers' head has moved")
 	}
-	if isNew, err := b.isNew(ctx, w, m, known, tip); err != nil {
-		return branchChange{}, err
-	} else if isNew {
-		return m.rewrite(ctx, w.source, known.Branch, head, tip)
-	}
 	if err := b.awaitRewind(ctx, w, m, known, tip); err != nil {
 		return branchChange{}, err
 	}
-	change, err := m.rewrite(ctx, w.source, known.Branch, head, tip)
-	change.liveAtEpoch = known.GetGoal().GetEpoch()
-	return change, err
+	return m.rewrite(ctx, w.source, known.Branch, head, tip)
 }
 
 func (b *builder) headHasMoved(ctx context.Context, service, from string) bool {
@@ -303,11 +230,9 @@ func (b *builder) headHasMoved(ctx context.Context, service, from string) bool {
 }
 
 // observe reports a change in batches. The controllers accept a batch only if it follows their current head.
-func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, known *api.GetServiceResponse, found branchChange) error {
-	service, head := w.service, known.Head
-	req := &api.ObserveCommitsRequest{
-		Service: service, FileVersion: &known.FileVersion, After: head, Rewritten: found.rewritten, Fork: found.fork, IfEpoch: found.liveAtEpoch,
-	}
+func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head string, found branchChange) error {
+	service := w.service
+	req := &api.ObserveCommitsRequest{Service: service, After: head, Rewritten: found.rewritten, Fork: found.fork}
 	before := head
 	if found.rewritten {
 		before = found.fork
@@ -326,9 +251,12 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, known *api
 			}
 			c.Ignored = len(changed) == 0
 		}
-		var err error
-		if c.InOrder, err = m.isInOrder(ctx, w.source, &api.Change{Commit: c.Id, Before: before}); err != nil {
-			return err
+		if len(w.source.InOrder) > 0 && before != "" {
+			changed, err := m.changedFiles(ctx, w.source.InOrder, before, c.Id)
+			if err != nil {
+				return err
+			}
+			c.InOrder = len(changed) > 0
 		}
 		c.Reverts = c.Reverts[:min(len(c.Reverts), maxReverts)]
 		if err := m.checkReverts(ctx, w.source.Paths, c, before); err != nil {
@@ -343,7 +271,7 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, known *api
 		}
 		b.log.Info("saw commits",
 			"service", service, "count", len(req.Commits), "head", fleet.Short(before), "rewritten", req.Rewritten)
-		req = &api.ObserveCommitsRequest{Service: service, FileVersion: &known.FileVersion, After: before}
+		req = &api.ObserveCommitsRequest{Service: service, After: before}
 	}
 	return nil
 }

@@ -109,7 +109,9 @@ func TestARepositoryWithSHA256IsFollowedBuiltAndReverted(t *testing.T) {
 
 func TestAFetchThatHangsIsGivenUp(t *testing.T) {
 	w := newRevertWorld(t)
-	m := w.mirror(w.builder(Config{}))
+	space, release := w.builder(Config{}).workspace("web")
+	defer release()
+	m := space.mirror
 	if _, err := m.fetch(t.Context(), w.service.Source); err != nil {
 		t.Fatal(err)
 	}
@@ -150,7 +152,7 @@ func TestAMirrorWithEmptyObjectsIsReplacedWhateverUsesIt(t *testing.T) {
 			b := w.builder(Config{})
 			commit := w.change("b.txt", "new")
 			w.outcome(b, commit)
-			object := filepath.Join(w.mirror(b).dir, "objects", commit[:2], commit[2:])
+			object := filepath.Join(b.workspaces["web"].mirror.dir, "objects", commit[:2], commit[2:])
 			if err := errors.Join(os.Remove(object), os.WriteFile(object, nil, 0o444)); err != nil {
 				t.Fatal(err)
 			}
@@ -263,23 +265,16 @@ func TestABuildThatFetchesThousandsOfFilesMayLeaveOneThatItDoesNotNeed(t *testin
 func TestABuildWhoseMirrorIsReplacedMeanwhileBlamesNobody(t *testing.T) {
 	w := newWorld(t)
 	b := w.builder(Config{})
-	m := w.mirror(b)
+	space, release := b.workspace("web")
+	defer release()
 	began, replaced := filepath.Join(t.TempDir(), "began"), filepath.Join(t.TempDir(), "replaced")
 	commit := w.script(fmt.Sprintf("touch %s; until test -e %s; do sleep 0.05; done; git log -1 --format=format:sound > out", began, replaced))
 	outcome := make(chan string)
 	go func() { outcome <- w.outcome(b, commit) }()
 	w.until("the build", func() bool { _, err := os.Stat(began); return err == nil })
-	keepFailing := func() {
-		for range maxMirrorFailures {
-			m.noteFailure(t.Context(), w.service.Source, gitError{"fetch", errors.New("exit status 128"), ""})
-		}
+	for range maxMirrorFailures {
+		space.mirror.noteFailure(t.Context(), w.service.Source, gitError{"fetch", errors.New("exit status 128"), ""})
 	}
-	if keepFailing(); m.deletions.Load() != 0 {
-		t.Error("a mirror without damage was deleted")
-	}
-	os.Remove(filepath.Join(m.dir, "objects", commit[:2], commit[2:]))
-	m.nextCheck = time.Time{}
-	keepFailing()
 	os.WriteFile(replaced, nil, 0o644)
 	if first, second := <-outcome, w.outcome(b, commit); !strings.HasPrefix(first, "let go") || second != "built: sound" {
 		t.Errorf("the build gave %q, and then %q", first, second)

@@ -2,26 +2,34 @@ package builder
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
+	"syscall"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish"
+	"github.com/fleetwave/fleetwave/internal/support/tail"
 )
 
-// A workspace is one service's folder. It holds the home folder of the service's builds, the outputs that are
+// A workspace is one service's folder. It holds the mirror, the home folder of the service's builds, the outputs that are
 // being published, their bases, and one checkout for each concurrent build. Only the builder can add or replace these entries,
 // so their paths can be trusted. The contents of the home folder and the checkouts cannot.
 type workspace struct {
 	dir     string
-	trash   *trash
+	mirror  *mirror
 	outputs outputs
-
-	// auditing is held during an audit. failedAudits counts those in a row whose clean builds have failed.
-	auditing     sync.Mutex
-	failedAudits int
+	bases   publish.Bases
+	refs    int // how many watchers and builds are using it; guarded by builder.mu
 
 	mu              sync.Mutex
-	earlier         map[string]*earlierBuilds // by processor
-	atPath          map[int][]*pathUse        // by the number of the path
+	busy            map[int]bool // the numbers of the checkouts in use
 	unclearFailures []unclearFailure
 	stopBackground  func() // stops the background task, and waits for it
 }
@@ -33,11 +41,34 @@ func (b *builder) workspace(service string) (space *workspace, release func()) {
 	space = b.workspaces[service]
 	if space == nil {
 		dir := filepath.Join(b.dir, service)
-		space = &workspace{dir: dir, trash: &b.trash, atPath: map[int][]*pathUse{}, earlier: map[string]*earlierBuilds{}}
-		space.outputs.dir = filepath.Join(dir, "outputs")
+		space = &workspace{dir: dir, mirror: &mirror{dir: filepath.Join(dir, "mirror.git")}, busy: map[int]bool{}}
+		space.outputs.dir, space.bases.Dir = filepath.Join(dir, "outputs"), filepath.Join(dir, "bases")
 		b.workspaces[service] = space
 	}
-	return space, b.keepFolder(service)
+	space.refs++
+	return space, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		space.refs--
+	}
+}
+
+// removeUnusedWorkspaces removes the workspaces of services that are gone.
+func (b *builder) removeUnusedWorkspaces(listed map[string]*api.GetServiceResponse) {
+	entries, _ := os.ReadDir(b.dir)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, e := range entries {
+		if space := b.workspaces[e.Name()]; listed[e.Name()] != nil || space != nil && space.refs > 0 {
+			continue
+		}
+		delete(b.workspaces, e.Name())
+		delete(b.setbacks, e.Name())
+		delete(b.revertSetbacks, e.Name())
+		if err := os.RemoveAll(filepath.Join(b.dir, e.Name())); err != nil {
+			b.log.Debug("cannot remove an old workspace", "err", err)
+		}
+	}
 }
 
 // setBackgroundTask starts a task in the background, and stops the previous one. With nil it only stops the previous
@@ -58,10 +89,7 @@ func (w *workspace) setBackgroundTask(task func(context.Context)) {
 }
 
 // An unclearFailure may be the fault of this builder or of the commit. The commit is blamed if it happens twice.
-type unclearFailure struct {
-	commit, what string
-	unmerged     bool
-}
+type unclearFailure struct{ commit, what string }
 
 const maxUnclearFailures = 256
 
@@ -74,4 +102,86 @@ func (w *workspace) isRepeat(m unclearFailure) bool {
 	}
 	w.unclearFailures = append(w.unclearFailures[max(0, len(w.unclearFailures)-maxUnclearFailures):], m)
 	return false
+}
+
+// A checkout is a working tree. Every build gets a new one, so that what ships, and what a commit is judged by, has nothing of
+// another commit. Commands in it always run as the build's account, because a build can leave hooks and symlinks there.
+type checkout struct {
+	dir     string
+	mirror  *mirror
+	account account
+}
+
+// preparer is the account that prepares the checkout. Git gets no home folder, in which an earlier build may have left settings,
+// attributes and hooks.
+func (c checkout) preparer() account {
+	return c.account.with("HOME=/dev/null", "XDG_CONFIG_HOME=/dev/null", "GIT_CONFIG_GLOBAL=/dev/null")
+}
+
+// takeCheckout reserves the first free checkout. Preferring the first helps those caches of build tools that go by path.
+func (w *workspace) takeCheckout(a account) (c checkout, release func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	i := 0
+	for w.busy[i] {
+		i++
+	}
+	w.busy[i] = true
+	return checkout{filepath.Join(w.dir, "checkout-"+strconv.Itoa(i)), w.mirror, a}, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		delete(w.busy, i)
+	}
+}
+
+// recreate leaves an empty repository, which borrows the mirror's objects and may have its tags.
+func (c checkout) recreate(ctx context.Context, objectFormat string, withTags bool) error {
+	if os.RemoveAll(c.dir) != nil {
+		// Some tools, Go among them, make their caches read-only.
+		_ = c.account.run(ctx, c.dir, nil, nil, "chmod", "-R", "u+rwX", ".")
+		if err := os.RemoveAll(c.dir); err != nil {
+			return err
+		}
+	}
+	if err := c.account.mkdir(c.dir); err != nil {
+		return err
+	}
+	output := tail.Buffer{MaxBytes: tailBytes}
+	script := `git init --quiet --template= --object-format="$1" && printf '%s\n' "$0/objects" > .git/objects/info/alternates`
+	if withTags { // One file holds them all, however many there are.
+		script += ` && git --git-dir="$0" for-each-ref --format='%(objectname) %(refname)' refs/tags > .git/packed-refs`
+	}
+	if err := c.preparer().run(ctx, c.dir, &output, &output, "sh", "-c", script, c.mirror.dir, objectFormat); err != nil {
+		return fmt.Errorf("making %s: %w: %s", c.dir, err, &output)
+	}
+	return nil
+}
+
+// cut hashes the build's output. The builder can read files that the build cannot, such as its own keys, so it follows
+// no symlink out of the checkout, not even one that is created later.
+func (c checkout) cut(output string) (*artifact.Source, error) {
+	root, err := filepath.EvalSymlinks(c.dir)
+	if err != nil {
+		return nil, err
+	}
+	path, err := filepath.EvalSymlinks(filepath.Join(root, output))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, badCommit("the build command succeeded but left nothing at %s: check source.output", output)
+	} else if err != nil {
+		return nil, badCommit("the output %s cannot be opened: %v", output, err)
+	}
+	if inside, err := filepath.Rel(root, path); err != nil || !filepath.IsLocal(inside) {
+		return nil, badCommit("the output %s is a link that leads out of the checkout: have the build command copy it", output)
+	}
+	source, err := artifact.CutInside(root, path)
+	if err == nil {
+		var changed bool
+		if changed, err = relocate(root, path, source.Manifest.Files); changed {
+			source, err = artifact.CutInside(root, path)
+		}
+	}
+	if _, fromDisk := errors.AsType[syscall.Errno](err); err != nil && !fromDisk {
+		return nil, badCommit("the output %s cannot be shipped: %v", output, err)
+	}
+	return source, err
 }

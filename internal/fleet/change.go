@@ -39,18 +39,16 @@ func demotes(before, after Shares, scope Scope) bool {
 		return true // The service has been deleted.
 	}
 	for _, from := range before {
-		had := from.rank(scope)
-		if had > 0 && slices.ContainsFunc(after, func(to Share) bool { return to.rank(scope) < had && to.overlaps(from) }) {
-			return true
+		for _, to := range after {
+			if to.rank(scope) < from.rank(scope) && to.overlaps(from) {
+				return true
+			}
 		}
 	}
 	return false
 }
 
 func (share Share) scopes() (scopes []Scope) {
-	if share.Group == DrainedGroup {
-		return []Scope{{Group: DrainedGroup}}
-	}
 	for _, r := range []*api.Release{share.Release, share.Fallback} {
 		if r != nil {
 			scopes = append(scopes, Scope{Group: share.Group, Release: r.Id})
@@ -79,19 +77,12 @@ func (shares Shares) Scopes() (scopes []Scope) {
 // candidate of the same group may share its build, so that rolling a candidate back never waits for an extended permit. Canaries
 // are the exception, since no end of their runs bars a good build.
 func MayExtend(g *api.Goal, scope Scope) bool {
-	return mayExtend(g, func() Shares { return Partition(g) }, scope)
-}
-
-func mayExtend(g *api.Goal, partition func() Shares, scope Scope) bool {
-	if scope.Group == DrainedGroup {
-		return true // No rollback waits for these.
-	}
 	var ofGroup *api.Assignment
 	if i := slices.IndexFunc(g.GetAssignments(), func(a *api.Assignment) bool { return a.Group == scope.Group }); i >= 0 {
 		ofGroup = g.Assignments[i]
 	}
 	if slices.Contains(ofGroup.GetOlderGood(), scope.Release) &&
-		!slices.ContainsFunc(partition(), func(share Share) bool { return share.rank(scope) > 1 }) {
+		!slices.ContainsFunc(Partition(g), func(share Share) bool { return share.rank(scope) > 1 }) {
 		return false // In a last wave the old fallback is only an older good release, and the success must not wait for its permits.
 	}
 	stable, fallback := Good(g, ofGroup)
@@ -119,8 +110,7 @@ func Revoked(old, next *api.Goal) (revoked []Scope) {
 		return before.Scopes() // Any host may have left the service.
 	}
 	for _, scope := range before.Scopes() {
-		shortened := mayExtend(old, func() Shares { return before }, scope) && !mayExtend(next, func() Shares { return after }, scope)
-		if shortened || demotes(before, after, scope) {
+		if demotes(before, after, scope) || MayExtend(old, scope) && !MayExtend(next, scope) {
 			revoked = append(revoked, scope)
 		}
 	}
@@ -165,7 +155,6 @@ func SameButForAssignments(a, b *api.Goal) bool {
 	a, b = ShallowCopy(a), ShallowCopy(b)
 	a.Epoch, a.UnchangedSince, a.Assignments = 0, nil, nil
 	b.Epoch, b.UnchangedSince, b.Assignments = 0, nil, nil
-	a.Bundles, b.Bundles = nil, nil // They only explain the builds that the other fields name.
 	return proto.Equal(a, b)
 }
 

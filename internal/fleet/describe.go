@@ -65,7 +65,7 @@ func DifferingKeys(before, after map[string]string) []string {
 func describeFields(m proto.Message) map[string]string {
 	described := map[string]string{}
 	for field, value := range m.ProtoReflect().Range {
-		described[keyOf(field)] = describeField(field, value)
+		described[strings.TrimSuffix(string(field.Name()), "_ms")] = describeField(field, value)
 	}
 	return described
 }
@@ -89,27 +89,18 @@ func describeField(field protoreflect.FieldDescriptor, value protoreflect.Value)
 }
 
 func describeValue(field protoreflect.FieldDescriptor, value protoreflect.Value) string {
-	if spelling := spellings[field.Name()].value; spelling != nil {
-		return spelling(value)
-	}
 	switch {
 	case field.Message() != nil:
-		switch m := value.Message().Interface().(type) {
-		case *api.Selector:
-			return "{" + DescribeSelector(m) + "}"
-		case *api.Amount:
-			return DescribeAmount(m)
-		}
 		var parts []string
 		for i, fields := 0, field.Message().Fields(); i < fields.Len(); i++ {
 			if inner := fields.Get(i); value.Message().Has(inner) {
-				parts = append(parts, keyOf(inner)+": "+describeField(inner, value.Message().Get(inner)))
+				parts = append(parts, strings.TrimSuffix(string(inner.Name()), "_ms")+": "+describeField(inner, value.Message().Get(inner)))
 			}
 		}
 		return "{" + strings.Join(parts, ", ") + "}"
 	case field.Enum() != nil && field.Enum().Values().ByNumber(value.Enum()) != nil:
-		name := strings.ToLower(string(field.Enum().Values().ByNumber(value.Enum()).Name()))
-		return strings.ReplaceAll(strings.TrimPrefix(name, string(field.Name())+"_"), "_", "-")
+		_, name, _ := strings.Cut(string(field.Enum().Values().ByNumber(value.Enum()).Name()), "_")
+		return strings.ReplaceAll(strings.ToLower(name), "_", "-")
 	case strings.HasSuffix(string(field.Name()), "_ms"):
 		return Millis(value.Int()).String()
 	}

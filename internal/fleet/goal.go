@@ -63,8 +63,6 @@ func (share Share) Followers(among *roaring.Bitmap) *roaring.Bitmap {
 // overlaps reports whether some host, enrolled or not, follows both assignments.
 func (share Share) overlaps(other Share) bool {
 	switch {
-	case !share.AllHosts && !other.AllHosts:
-		return share.listed.Intersects(other.listed)
 	case !other.AllHosts:
 		return !share.Followers(other.listed).IsEmpty()
 	case !share.AllHosts:
@@ -129,11 +127,6 @@ func Stages(g *api.Goal) []*api.Stage {
 		stages = append(stages, a.Stage...)
 	}
 	return stages
-}
-
-// WithPriority returns a copy of a stage that has another priority.
-func WithPriority(s *api.Stage, priority api.Stage_Priority) *api.Stage {
-	return &api.Stage{Build: s.Build, SizeBytes: s.SizeBytes, Base: s.Base, ForGroup: s.ForGroup, Stored: s.Stored, Priority: priority}
 }
 
 // Good returns the newest two releases that have succeeded for the hosts of an assignment. Either may be nil.

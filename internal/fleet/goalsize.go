@@ -1,12 +1,6 @@
 package fleet
 
-import (
-	"slices"
-
-	"google.golang.org/protobuf/proto"
-
-	"github.com/fleetwave/fleetwave/api"
-)
+import "github.com/fleetwave/fleetwave/api"
 
 // A goal repeats its service's settings in every release that it names, and must fit in one message to a host. The rest of
 // that message is mostly sets of hosts, which take up to 16 KB each in a fleet of 120,000.
@@ -20,20 +14,12 @@ func MaxRunBytes(s *api.Service) int {
 	return roomForSettings / copiesInGoal(s, 0)
 }
 
-// HasRoomForPins reports whether a goal with so many groups of canaries, and any of these settings, can have so many pins too.
-func HasRoomForPins(s *api.Service, groups, pins int, runs []*api.Run) bool {
-	stages := max(1, len(s.GetStages()))
-	assignments := 2 * stages * pins // While its settings change, a pin has two in each stage.
-	copies := copiesInGoal(s, groups) + 2*min(stages, 2)*assignments
-	return !slices.ContainsFunc(runs, func(run *api.Run) bool { return proto.Size(run)*copies > roomForSettings })
-}
-
 // copiesInGoal is how often a goal can have the settings, with so many groups of canaries.
 func copiesInGoal(s *api.Service, groups int) int {
 	stages := max(1, len(s.GetStages()))
 	// Every stage but the last has an assignment. So do the two sides of a group and its other hosts, and a borrowed host has two.
 	// That one is borrowed only while no wave has an assignment.
-	assignments := stages - 1 + 3*groups + 2 + len(s.GetPolicy().GetCanary().GetKeepMs())
+	assignments := stages - 1 + 3*groups + 2
 	if BoundsSwitching(s.GetPolicy()) {
 		assignments += stages // for the hosts that wait for their turn
 	}

@@ -2,7 +2,7 @@ package fleet
 
 import (
 	"fmt"
-	"strings"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -10,16 +10,31 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
+// Label returns one of a node's labels. Its name, region and rack count as labels.
+func Label(n *api.Node, key string) string {
+	switch key {
+	case "name":
+		return n.GetName()
+	case "region":
+		return n.GetRegion()
+	case "rack":
+		return n.GetRack()
+	}
+	return n.GetLabels()[key]
+}
+
+// Selects reports whether the host matches. An empty selector matches every host.
+func Selects(s *api.Selector, host *api.Node) bool {
+	for key, values := range s.GetLabels() {
+		if !slices.Contains(values.GetAnyOf(), Label(host, key)) {
+			return false
+		}
+	}
+	return true
+}
+
 // MayBeMissing is how many of the counted hosts a success can do without: 0.5%, rounded down.
 func MayBeMissing(counted int) int { return counted / 200 }
-
-// BottleneckName is "disk", "link" or "processor", or is empty if the bottleneck is unknown.
-func BottleneckName(b api.Bottleneck) string {
-	if b == api.Bottleneck_BOTTLENECK_UNSPECIFIED {
-		return ""
-	}
-	return strings.ToLower(strings.TrimPrefix(b.String(), "BOTTLENECK_"))
-}
 
 // MaxCanaryGroups limits the assignments that canaries add to a goal.
 const MaxCanaryGroups = 64
@@ -41,17 +56,9 @@ func CanaryGroups(s *api.Service, hosts int, inUse ...*api.Release) int {
 	return max(1, groups)
 }
 
-// Relays keep a set of hosts for each count of failures, so counts are exact only below MaxFailuresReported. From there they go up to
-// HighestFailureCount and round again, so that a new failure always shows.
-const MaxFailuresReported, HighestFailureCount = 20, 24
-
-// FailureCount returns the count that a host reports after so many failures of a release.
-func FailureCount(failures uint32) uint32 {
-	if failures <= MaxFailuresReported {
-		return failures
-	}
-	return MaxFailuresReported + (failures-MaxFailuresReported)%(HighestFailureCount-MaxFailuresReported+1)
-}
+// MaxFailuresReported is the highest count of a release's failures that a host reports. The cap is needed because
+// relays keep a set of hosts for each count.
+const MaxFailuresReported = 20
 
 // EncodeHosts serialises a set of host numbers.
 func EncodeHosts(set *roaring.Bitmap) []byte {
@@ -93,12 +100,3 @@ func DecodeHosts(data []byte) (set *roaring.Bitmap, err error) {
 
 // MaxPossibleFixes is how many of the commits that touch or name a culprit are tried before it is reverted.
 const MaxPossibleFixes = 4
-
-// MustDecodeHosts is DecodeHosts for a set in the replicated state, which was checked before it was stored.
-func MustDecodeHosts(encoded []byte) *roaring.Bitmap {
-	set, err := DecodeHosts(encoded)
-	if err != nil {
-		panic("replicated state: " + err.Error())
-	}
-	return set
-}

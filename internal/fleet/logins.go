@@ -38,21 +38,12 @@ func HostOfWebhook(address string) string {
 
 var hiddenWebhook = regexp.MustCompile(`^[^/ ]+ \([0-9a-f]{4}\)$`)
 
-// RewriteRepositories changes the address of each repository in a source, which may be nil.
-func RewriteRepositories(src *api.Source, change func(address string) string) {
-	if src == nil {
-		return
-	}
-	src.Repository = change(src.Repository)
-	for path, address := range src.Submodules {
-		src.Submodules[path] = change(address)
-	}
-}
-
 // SpecWithoutLogins returns a copy of a service's file in which the login of every address is hidden, and the path of every webhook.
 func SpecWithoutLogins(spec *api.Service) *api.Service {
 	spec = proto.CloneOf(spec)
-	RewriteRepositories(spec.GetSource(), hideLogin)
+	if spec.GetSource() != nil {
+		spec.Source.Repository = hideLogin(spec.Source.Repository)
+	}
 	for i, address := range spec.GetNotify() {
 		spec.Notify[i] = HostOfWebhook(address)
 	}

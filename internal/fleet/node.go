@@ -42,9 +42,6 @@ func CheckNode(n *api.Node) error {
 	if n.GetRack() != "" {
 		problems = append(problems, CheckName("rack", n.Rack))
 	}
-	if n.GetProcessor() != "" {
-		problems = append(problems, CheckProcessor(n.Processor))
-	}
 	if n.GetAddress() != "" {
 		problems = append(problems, CheckAddress(n.Address))
 	}

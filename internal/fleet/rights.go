@@ -65,9 +65,6 @@ func DescribeRights(n *api.Node) string {
 	if role := RoleFor(n, ""); role != api.Role_ROLE_UNSPECIFIED {
 		parts = append(parts, RoleName(role)+" for every service")
 	}
-	if services := strings.Join(n.GetUnmerged(), ", "); services != "" {
-		parts = append(parts, "unmerged code for "+strings.Replace(services, EveryService, "every service", 1))
-	}
 	return strings.Join(parts, "; ")
 }
 
@@ -176,7 +173,7 @@ func CheckGrant(access *api.Access, grant *api.RoleGrant) error {
 		// Anybody on the internet can get a token from a public provider.
 		return errors.New("name the users, groups or claims that get the role")
 	}
-	return cmp.Or(CheckScope(grant.Role, grant.Services), CheckUnmerged(grant.Role, grant.Unmerged))
+	return CheckScope(grant.Role, grant.Services)
 }
 
 // An Account is what a verified ID token says about its holder.
@@ -201,9 +198,7 @@ func (a Account) Operator(access *api.Access) *api.Node {
 	n := &api.Node{Name: a.nodeName(access)}
 	for _, grant := range access.GetGrants() {
 		if a.matches(grant) {
-			if GiveRole(n, grant.Role, grant.Services); grant.Unmerged {
-				AllowUnmerged(n, grant.Services)
-			}
+			GiveRole(n, grant.Role, grant.Services)
 		}
 	}
 	return n

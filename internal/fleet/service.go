@@ -3,11 +3,9 @@ package fleet
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"net/url"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -79,14 +77,11 @@ func FillDefaults(s *api.Service) {
 			orDefault(&src.MaxRevertsPerHour, defaultRevertsPerHour)
 		}
 		fillForge(src)
-		fillIncremental(src)
 	}
 
 	orDefault(&s.Run, &api.Run{})
-	fillOnce(s)
 	orDefault(&s.Run.DrainMs, DefaultDrain.Milliseconds())
 	dropIdleMarks(s)
-	fillAdvertise(s.Run)
 	orDefault(&s.Run.StopSignal, "SIGTERM")
 	orDefault(&s.Run.Health, &api.Health{})
 	switch {
@@ -111,9 +106,6 @@ func FillDefaults(s *api.Service) {
 	}
 	if canary := s.Policy.Canary; canary != nil {
 		orDefault(&canary.GroupSize, 2)
-		if len(canary.KeepMs) > 0 {
-			orDefault(&canary.KeepHosts, 2)
-		}
 	}
 	if traffic := s.Policy.Traffic; traffic != nil {
 		orDefault(&traffic.WarmUpMs, min(max(s.Policy.BakeMs/5, 1000), 60_000))
@@ -150,12 +142,7 @@ func CheckService(s *api.Service) error {
 	if src := s.GetSource(); src != nil {
 		need(src.Repository != "" && !strings.HasPrefix(src.Repository, "-"),
 			"source.repository must be a URL or path that git can fetch")
-		for _, path := range slices.Sorted(maps.Keys(src.Submodules)) {
-			address := src.Submodules[path]
-			need(filepath.IsLocal(path), "source.submodules has %q, and must have paths inside the repository", path)
-			need(address != "" && !strings.HasPrefix(address, "-"), "source.submodules.%s must be a URL or path that git can fetch", path)
-		}
-		need(!strings.HasPrefix(src.Branch, "-") && !strings.Contains(src.Branch, "*"), "source.branch %q is not a branch name", src.Branch)
+		need(!strings.HasPrefix(src.Branch, "-"), "source.branch %q is not a branch name", src.Branch)
 		need(src.BuildCommand != "" || src.Output == "" && src.VerifyCommand == "",
 			"source.build is missing: give the command that builds the program or, if your own CI builds it, leave out output and verify too")
 		need(src.BuildCommand == "" || filepath.IsLocal(src.Output), "source.output %q must be a path inside the checkout", src.Output)
@@ -169,7 +156,7 @@ func CheckService(s *api.Service) error {
 		problems = append(problems, checkForge(src))
 		need(src.PushCredential == "" || filepath.IsAbs(src.PushCredential),
 			"source.push_credential must be the absolute path of a file on the builders, and not the secret itself")
-		problems = append(problems, checkPaths(src.Paths), checkIncremental(src), checkProcessors(src))
+		problems = append(problems, checkPaths(src.Paths))
 		need(src.Platform == "" || imagePlatform.MatchString(src.Platform), "source.platform must be such as linux/arm64")
 	}
 
@@ -230,12 +217,8 @@ func CheckService(s *api.Service) error {
 	need(bakes < TimeAllowed(p), "the bakes take %v, which is %v for each wave, but a rollout is given up after %v: "+
 		"shorten rollout.bake, have fewer waves or raise rollout.deadline", bakes, Millis(p.GetBakeMs()), TimeAllowed(p))
 
-	problems = append(problems, checkBounds(p), checkAdvertise(run, p))
-	need(!slices.ContainsFunc(selectorsOf(s), negates), "a service cannot pick hosts by none_of: list the values that they have")
-	if after := p.GetIgnoreSlowAfterMs(); after != 0 {
-		need(after >= minSilence.Milliseconds() && after <= maxEvery.Milliseconds(),
-			"rollout.ignore_slow.after must be between %v and %v", minSilence, maxEvery)
-		need(p.IgnoreSilent != nil, "rollout.ignore_slow needs ignore_silent too, whose max bounds both together")
+	for _, bound := range []*api.Amount{p.GetMaxUnavailable(), p.GetMaxUnavailablePerRack()} {
+		need(bound == nil || validAmount(bound, 100), "rollout.max_unavailable must be a number of hosts, or a share up to 100%%")
 	}
 	if rule := p.GetIgnoreSilent(); rule != nil {
 		need(rule.AfterMs >= minSilence.Milliseconds() && rule.AfterMs <= maxEvery.Milliseconds(),
@@ -249,8 +232,6 @@ func CheckService(s *api.Service) error {
 		need(s.GetSource() != nil, "rollout.canary tries merged commits, so it needs a source")
 		need(len(canary.GetHosts().GetLabels()) > 0, "rollout.canary.hosts is missing: give a label that only the canaries have")
 		need(canary.GroupSize <= maxCanaryGroupSize, "rollout.canary.group_size may be %d at most", maxCanaryGroupSize)
-		keepError := checkKeptCanaries(canary)
-		need(keepError == nil, "%v", keepError)
 	}
 
 	if traffic := p.GetTraffic(); traffic != nil {
@@ -280,7 +261,7 @@ func CheckService(s *api.Service) error {
 			"%s.max or max_ratio is missing from %s: say which values are bad", entry, c.Name)
 	}
 
-	problems = append(problems, checkStages(s.GetStages()), checkAfter(s), checkOnce(s))
+	problems = append(problems, checkStages(s.GetStages()))
 	maxRunBytes := MaxRunBytes(s)
 	need(proto.Size(run) <= maxRunBytes, "the run section has %d bytes, and with these stages and this rollout section it may have %d: "+
 		"put large values in the build", proto.Size(run), maxRunBytes)

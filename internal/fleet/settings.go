@@ -167,6 +167,25 @@ func DescribeVariables(run *api.Run) map[string]string {
 	return described
 }
 
+// DescribeSelector writes a selector as "region=eu-west,us-east tier=web".
+func DescribeSelector(s *api.Selector) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(s.GetLabels())) {
+		parts = append(parts, key+"="+strings.Join(s.Labels[key].GetAnyOf(), ","))
+	}
+	return strings.Join(parts, " ")
+}
+
+// SelectsExactly reports whether the node matches, and has no label of its own that the selector does not name.
+func SelectsExactly(s *api.Selector, n *api.Node) bool {
+	for key := range n.GetLabels() {
+		if s.GetLabels()[key] == nil {
+			return false
+		}
+	}
+	return Selects(s, n)
+}
+
 // PinSecrets points each of the settings' references at the newest version of its secret, in place. The versions are
 // oldest first.
 func PinSecrets(service *api.Service, versions []*api.Secret) error {

@@ -3,7 +3,6 @@ package fleet
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"unicode"
 )
@@ -34,17 +33,4 @@ func Line(text string, maxBytes int) string {
 		}
 		return r
 	}, Clip(text, maxBytes))
-}
-
-// Suffix returns leadIn followed by text, or the empty string if text is empty.
-func Suffix(leadIn, text string) string {
-	if text == "" {
-		return ""
-	}
-	return leadIn + text
-}
-
-// Includes reports whether all has each of some.
-func Includes(all, some []string) bool {
-	return !slices.ContainsFunc(some, func(s string) bool { return !slices.Contains(all, s) })
 }

@@ -86,18 +86,6 @@ const (
 	SupervisorKillAfter         = 10 * time.Second
 )
 
-// The list of a service's hosts that `fleetwave dns` gives to load balancers.
-const (
-	// ListingTTL is how long a balancer may use an answer. HAProxy asks this often too.
-	ListingTTL = time.Second
-	// ListingFreshFor is how long a list is used without asking the controllers. It delays a host's leaving, so it is well below any useful lead.
-	ListingFreshFor = 250 * time.Millisecond
-	// ListingStaleAfter is how long a query waits for the controllers if there is an earlier list.
-	ListingStaleAfter = 300 * time.Millisecond
-	// ListingDelay is how long a balancer may take to learn of a host that the leader lists.
-	ListingDelay = 3 * time.Second
-)
-
 // AskToUploadEvery is how often a builder that is waiting for its turn at the stores asks the leader again.
 const AskToUploadEvery = 100 * time.Millisecond
 
@@ -152,9 +140,6 @@ const (
 	_ = uint64(cutOffRecovery - CutOffAtLatest - 10*time.Second)
 	// Clients that are held when a program crashes are still there after an ordinary cut-off and a start.
 	_ = uint64(HoldClients - CutOffAfter - PermitLife)
-
-	// A balancer has the new list in time, although the controllers were too slow for its first query.
-	_ = uint64(ListingDelay - ListingFreshFor - 2*(ListingTTL+ListingStaleAfter))
 
 	// A supervisor has time to answer a ping before it is reported, and is reported before it is killed.
 	_ = uint64(SupervisorUnresponsiveAfter - 2*SupervisorPingAfter)

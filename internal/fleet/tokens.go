@@ -17,8 +17,6 @@ func NeedsOwnToken(role api.Role) bool {
 func CheckTokenRequest(r *api.CreateTokenRequest) error {
 	forHosts, hasLabels := r.Role == api.Role_ROLE_HOST, len(r.Labels.GetLabels()) > 0
 	switch {
-	case negates(r.Labels):
-		return errors.New("a token must name the labels that it allows: give KEY=VALUE, and not KEY!=VALUE")
 	case r.AnyHost && !forHosts:
 		return errors.New("--any-host is only for the role host")
 	case r.AnyHost && hasLabels:

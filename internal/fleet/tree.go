@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"math"
 	"strings"
 	"time"
 
@@ -20,16 +19,11 @@ func TreeID(tree *api.Tree) string {
 	return hex.EncodeToString(sum[:12])
 }
 
-// HoldsCommits reports whether a source lets trains leave commits out.
+// HoldsCommits reports whether a source lets trains leave commits out. That takes builds of trees that are not on the branch,
+// which a team's own CI does not make.
 func HoldsCommits(src *api.Source) bool {
-	return src.GetHold() || src.GetOnCulprit() == api.Source_ON_CULPRIT_REVERT
+	return src.GetBuildCommand() != "" && (src.Hold || src.OnCulprit == api.Source_ON_CULPRIT_REVERT)
 }
-
-// MayPush reports whether a source lets Fleetwave write to its repository.
-func MayPush(src *api.Source) bool { return RevertsCulprits(src) || HoldsCommits(src) }
-
-// TreeBranches begins the name of each branch on which a team's own CI is to build a tree.
-const TreeBranches = "fleetwave/trees/"
 
 // RevertAfter returns how long a commit must have been failing before it is reverted. If the train waits for the commit, and a person
 // has to merge the revert, there is no reason to put off proposing it.
@@ -62,20 +56,4 @@ func Losses(t *api.Trial) string {
 		return "failed to build in " + rounds + " in which the branch without it built"
 	}
 	return "failed " + rounds + " that the branch without it passed"
-}
-
-// Near returns the commit whose tree that of a probe or a round is most like. It is empty for a job of the line.
-func Near(job *api.ClaimCommitResponse) string {
-	if len(job.Probe) == 0 && job.Control == "" {
-		return ""
-	}
-	return job.Tree.Commit
-}
-
-// Attempt returns the number under which a builder registers and reports a job's build. A probe's is that of no attempt at the commit's own tree.
-func Attempt(job *api.ClaimCommitResponse) uint32 {
-	if len(job.Probe) > 0 {
-		return math.MaxUint32
-	}
-	return job.Commit.Rebuilds + 1
 }

@@ -1,4 +1,4 @@
-# A5. At Corvane's rate of commits, the stores' background check stopped for good
+# A5. At the brief's rate of commits, the stores' background check stopped for good
 
 ## How it showed
 

@@ -45,5 +45,3 @@ Somebody else read that. A pointer can still ship if the repository has a fixtur
 
 That is now a known issue, with a reproduction in `knownbugs/O4`. No fix was written. Its output is the same, byte for byte, as that of a sound build which ships the fixture.
 If the build also opens the fixture, the files that it has opened are the same too, since fetching opens the pointer. To refuse both would blame a sound commit again, and could revert it.
-
-Version 0.2.0 refuses both after all (7588c47f), so the reproduction has gone.

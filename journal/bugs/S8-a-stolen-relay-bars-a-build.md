@@ -1,6 +1,6 @@
 # S8. One stolen relay got any sound build barred
 
-Fixed in two steps. The second is under "Proofs for both sides".
+Partly fixed: with the help of a true outage it still can. See "What is left".
 
 ## How it showed
 
@@ -63,9 +63,9 @@ Somebody else attacked this, and it stays. The test fails without the change to 
 and the change can only count more against a parent, never less against a suspect. In the leader's tests, a suspect with errors was tried in an outage that slowed every build. With current canaries it was convicted.
 With one or both on version 0.1.0 there was an incident and no culprit, both with the change and without it.
 
-## What that left
+## What is left
 
-A stolen relay that met a true outage could get a sound build barred. That the hosts on the stable build are well rests on its word alone.
+A stolen relay that meets a true outage can get a sound build barred, and `knownbugs/run S8` shows that. That the hosts on the stable build are well rests on its word alone.
 
 One attempt let the traffic bar a build only if two relays had reported on it, as with silence. That mended the reproduction, but a bad build was then never barred where one relay has the wave's hosts.
 `TestWhatAVerdictFromTheTrafficDoesToARollout`, `TestASecondHostTriesABuildWhoseTrafficIsWorseOnTheOnlyHostOfARegionInItsWave` and both tests of a build that harms its control failed, so it was dropped.
@@ -74,13 +74,3 @@ Hosts on the stable build could be asked to prove that they are well. By reading
 A new challenge has not been tried. Agents of version 0.1.0 could not answer it, and a relay can pass any host off as one of those.
 
 The slow moment that serves as a second proof needed no thief, and is [X30](X30-a-slow-moment-as-a-second-proof.md).
-
-## Proofs for both sides
-
-Older agents need no longer be believed: a build that fails only on them is rolled back as stalled, which is the safe side. So there are two new challenges.
-An accuser proves that the build failed twice and that its fallback did not (`to_blame`). Most of nine hosts on the stable release, in the accusers' regions, prove that their own
-requests have not turned worse (`as_control`). They keep the score that a candidate's hosts do, against a standard that is renewed every ten minutes. A window of the latest
-requests was considered, but 20 requests cannot show an outage that fails 2%.
-
-Accusers are now asked only once they accuse, so a verdict takes one more round trip. A thief can still deny that there is a control. Two rollouts that each meet an outage can then bar a build,
-as they can with no thief.

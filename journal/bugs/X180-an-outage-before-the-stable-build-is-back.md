@@ -1,6 +1,6 @@
 # X180. An outage after a verdict goes unseen on hosts that have counted 20 failures, and are not back on the stable build
 
-Fixed. It was what the fix of [X150](X150-an-outage-that-no-count-shows.md) has left.
+Open. It is what the fix of [X150](X150-an-outage-that-no-count-shows.md) has left.
 
 ## How it showed
 
@@ -19,7 +19,6 @@ A host that accuses a build for two crashes need not have started the stable bui
 - **Not tried:** waiting for a `start_timeout` first. That can outlast the minute in which accusers are watched, and a host may also be waiting for its turn or a permit.
   A sound fix needs news from the hosts, such as a dated proof of the stable build's last failure.
 
-## Fix
+## Tests
 
-The limit was the fault. From 20 on, a count goes round through five values, so a new failure always changes it, and relays keep four more sets at most. The guess from a loss of health is deleted.
-The test is `rollout.TestAnOutageBeforeTheStableBuildIsBackTakesANameBack`, whose counts are scripted.
+`knownbugs/X180/testdata/internal/control/rollout/bug_x180_test.go` is expected to fail. Its hosts' counts are scripted. It has not been staged on real processes.

@@ -1,6 +1,6 @@
 # X185. A bad build passes a comparison with an outage long past
 
-It came with the fix of [X165](X165-a-bare-majoritys-deadline-left-no-mark.md), was open in 0.1.1, and is mended in 0.2.0 (3063966a).
+Open. It came with the fix of [X165](X165-a-bare-majoritys-deadline-left-no-mark.md), and was never released.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ By reasoning, the same follows under `if_missing: pass` if Prometheus no longer 
 
 Such an ending does not say when the build left the hosts, so the baseline always skips that rollout. Only a later rollout that succeeds, or is followed by the pause, ends that.
 
-## Why it was left open
+## Why it is open
 
 No mend has been tried. These were considered:
 
@@ -25,4 +25,4 @@ The fix of X165 stays, because that bug was worse: the train's own retry showed 
 
 ## Test
 
-`TestABuildIsNotComparedWithAnOutageLongPast`.
+`knownbugs/run X185`.

@@ -1,6 +1,6 @@
 # X70. In an upgrade from version 0.1.0, one outage barred a sound agent
 
-Open again. The fix below made it take two outages, and went in 28820511 with the other code for agents of 0.1.0. It is what [W37](W37-outage-bars-a-sound-agent.md) had left.
+Partly fixed: it now takes two. See "What is left". It is what [W37](W37-outage-bars-a-sound-agent.md) had left.
 
 ## How it showed
 
@@ -26,7 +26,7 @@ Its relay was frozen for 30 s at the hand-over. Without the fix the upgrade was 
 
 ## What is left
 
-An outage at each of two hand-overs in one rollout still counts against the agent, if the second lasts for just its first 30 s. So does a single one, if the disk does not take the file.
+An outage at each of two hand-overs in one rollout still counts against the agent, if the second lasts for just its first 30 s. So does a single one, if the disk does not take the file. `knownbugs/run X70` shows the first.
 No binary on the host can tell that from an agent that cannot connect, so a further try would only make it rarer, and none was built.
 
 ## Attacked

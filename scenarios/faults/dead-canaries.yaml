@@ -14,7 +14,7 @@ fleet:
   builders: 3
 services:
   - {name: search, size_mb: 1, build_s: 0.5, canary: {groups: 2, hosts_per_group: 2}, on_culprit: revert, bake_s: 2,
-     waves_percent: [50, 100], deadline_s: 120, rollback_deadline_s: 30}
+     deadline_s: 120, rollback_deadline_s: 30}
 steps:
   - commits:
       service: search
@@ -24,5 +24,3 @@ steps:
       bad: {3: {kind: crash_on_start}}
 faults:
   - {when: {step: 1, before: true}, do: kill, target: {role: host, canary: true}}
-  # P9's clock stands while hosts are dead. This fault fails the run if no commit has reached every host by the end of the step.
-  - {when: {step: 1, hosts_switched_percent: 100}, do: kill, target: {role: builder, count: 1}, for_s: 1}

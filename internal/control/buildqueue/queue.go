@@ -30,6 +30,8 @@ const (
 	preemptAfter = time.Second
 	// idleLife is how long a builder that got no commit is taken to be still waiting for one.
 	idleLife = 300 * time.Millisecond
+	// warmCommits is how far back on a branch the last build of a builder may be, for its caches to count as warm.
+	warmCommits = 200
 )
 
 // A Queue hands out commits to builders for one leader's term. It is not safe for concurrent use.
@@ -38,32 +40,24 @@ type Queue struct {
 	// missing reports whether the connected stores are known not to hold a build.
 	missing   func(build string) bool
 	termBegan time.Duration
-	busy      busyServices
 
 	claims map[claimKey]*Claim
-	// probes has a claim of each probe that has several parts.
-	probes map[claimKey]*api.ClaimCommitResponse
 	// reverting has, by service, the claim of the builder that is pushing a revert.
 	reverting map[string]*Claim
-	// idle is when each builder last asked for a commit and got none, and lastIdle is the latest of those.
-	idle     map[string]time.Duration
-	lastIdle time.Duration
-	// lastServed is when each service was last given a builder, so that services can take turns. The commits that are waiting take
-	// turns too, by commitServed, so that one which changes hundreds of services keeps no other waiting behind them all.
-	lastServed, commitServed map[string]time.Duration
-	lastPreempted            time.Duration
+	// idle is when each builder last asked for a commit and got none.
+	idle map[string]time.Duration
+	// lastServed is when each service was last given a builder, so that services can take turns.
+	lastServed    map[string]time.Duration
+	lastPreempted time.Duration
 	// active is when each working builder last called, and lastCall is the latest call from any builder.
-	active     map[string]time.Duration
-	lastCall   time.Duration
-	lastCallOf map[string]time.Duration // by the processor of the builder
+	active   map[string]time.Duration
+	lastCall time.Duration
 
-	audited      map[string]time.Duration // by service
-	reads        map[string]reads         // by builder
-	branchRead   map[string]time.Duration // by service, from reports that are no longer in reads
+	branchRead   map[string]time.Duration // by service
 	sourceErrors map[string]sourceError   // by service
-	uploads      map[lane]*uploads
-	setbacks     map[string]setbacks // by builder
-	backlogs     map[string]backlog  // by service
+	uploads      map[string]*uploads      // by service
+	setbacks     map[string]setbacks      // by builder
+	backlogs     map[string]backlog       // by service
 }
 
 type claimKey struct{ service, job string }
@@ -76,8 +70,6 @@ type Claim struct {
 	expires time.Duration
 	// preemptible means that the commit was neither the newest of its branch nor in the way of a trial when it was claimed.
 	preemptible bool
-	// built means that only the upload is left.
-	built bool
 	// rebuilds is the commit's rebuild count when it was claimed. If the count has risen since, the claim is obsolete.
 	rebuilds uint32
 }
@@ -89,9 +81,9 @@ type job struct {
 	id string
 }
 
-// rebuilds tells apart the attempts at a job. A round or a probe has only one.
+// rebuilds tells apart the attempts at a job. A round has only one.
 func rebuilds(j judge.Job) uint32 {
-	if j.Round != nil || j.IsProbe {
+	if j.Round != nil {
 		return 0
 	}
 	return j.Rebuilds
@@ -113,9 +105,7 @@ func (q *Queue) backlogOf(svc *state.Service) backlog {
 	b = backlog{changedIndex: svc.ChangedIndex}
 	for _, j := range svc.Agenda() {
 		if svc.NeedsBuilder(j) {
-			for _, part := range wantedParts(svc, j.ID()) {
-				b.toBuild = append(b.toBuild, job{svc, j, part})
-			}
+			b.toBuild = append(b.toBuild, job{svc, j, j.ID()})
 		}
 	}
 	for _, e := range svc.Line() {
@@ -132,11 +122,9 @@ func (q *Queue) backlogOf(svc *state.Service) backlog {
 func New(state *state.State, termBegan time.Duration, missing func(build string) bool) *Queue {
 	return &Queue{
 		state: state, missing: missing, termBegan: termBegan, claims: map[claimKey]*Claim{},
-		reverting: map[string]*Claim{}, idle: map[string]time.Duration{}, uploads: map[lane]*uploads{},
+		reverting: map[string]*Claim{}, idle: map[string]time.Duration{}, uploads: map[string]*uploads{},
 		lastServed: map[string]time.Duration{}, active: map[string]time.Duration{}, sourceErrors: map[string]sourceError{},
-		audited: map[string]time.Duration{},
-		reads:   map[string]reads{}, branchRead: map[string]time.Duration{}, setbacks: map[string]setbacks{}, backlogs: map[string]backlog{},
-		commitServed: map[string]time.Duration{}, lastCallOf: map[string]time.Duration{}, probes: map[claimKey]*api.ClaimCommitResponse{},
+		branchRead: map[string]time.Duration{}, setbacks: map[string]setbacks{}, backlogs: map[string]backlog{},
 	}
 }
 
@@ -145,24 +133,17 @@ func (q *Queue) Claim(at *api.Stamp, builder string) *api.ClaimCommitResponse {
 	now := fleet.Millis(at.FleetMs)
 	q.noteActive(now, builder)
 	maps.DeleteFunc(q.claims, func(_ claimKey, c *Claim) bool { return c.expires <= now })
-	if job := q.claimPinJob(now, builder); job != nil {
-		return job
-	}
-	if audit := q.dueAudit(now, builder); audit != nil {
-		return audit
-	}
 	j, ok := q.nextJob(now, builder)
 	if !ok {
-		q.idle[builder], q.lastIdle = now, now
+		q.idle[builder] = now
 		return nil
 	}
 	delete(q.idle, builder)
-	q.lastServed[j.svc.Name()], q.commitServed[j.Id] = now, now
-	maps.DeleteFunc(q.commitServed, func(_ string, at time.Duration) bool { return now > at+fleet.MaxDeadline })
+	q.lastServed[j.svc.Name()] = now
 	q.claims[claimKey{j.svc.Name(), j.id}] = &Claim{
 		Builder: builder, Since: now, expires: now + claimLife, preemptible: j.Urgency > judge.Newest, rebuilds: rebuilds(j.Job),
 	}
-	return q.onOneTree(now, j.svc, forPart(j.svc.BuildJob(j.Job), j.id))
+	return j.svc.BuildJob(j.Job)
 }
 
 // ExtendClaim reports whether a builder should go on with a job. One that nobody has claimed goes to the caller, which is how
@@ -174,12 +155,8 @@ func (q *Queue) ExtendClaim(at *api.Stamp, builder, service, id string) bool {
 	if err != nil {
 		return false
 	}
-	if fleet.IsPinJob(id) {
-		return q.extendPinJob(now, builder, svc, id)
-	}
 	key := claimKey{service, id}
 	j, wanted := svc.WantedJob(id)
-	wanted = wanted && svc.WantsPart(id)
 	if old := q.claims[key]; old != nil && old.Builder == builder && (!wanted || old.rebuilds != rebuilds(j)) {
 		old.expires = now // If the tree is wanted again, it need not wait for this claim to run out.
 		return false
@@ -191,7 +168,7 @@ func (q *Queue) ExtendClaim(at *api.Stamp, builder, service, id string) bool {
 	if claim.Builder != builder {
 		return false
 	}
-	if j.Urgency > judge.Newest && q.mustYield(now, svc, j, claim) {
+	if j.Urgency > judge.Newest && q.mustYield(now, svc, claim) {
 		q.lastPreempted = now
 		delete(q.claims, key)
 		return false
@@ -207,12 +184,7 @@ func (q *Queue) ClaimOn(now time.Duration, svc *state.Service, c *api.Commit) *C
 	if e == nil {
 		return nil
 	}
-	for _, part := range wantedParts(svc, e.Job().ID()) {
-		if claim := q.claimOn(now, claimKey{svc.Name(), part}, e.Job()); claim != nil {
-			return claim
-		}
-	}
-	return nil
+	return q.claimOn(now, claimKey{svc.Name(), e.Job().ID()}, e.Job())
 }
 
 func (q *Queue) claimOn(now time.Duration, key claimKey, j judge.Job) *Claim {
@@ -234,15 +206,15 @@ func (q *Queue) BuiltOrUploading(now time.Duration, svc *state.Service, c *api.C
 }
 
 func (q *Queue) noteActive(now time.Duration, builder string) {
-	q.lastCall, q.lastCallOf[q.state.Node(builder).GetProcessor()] = now, now
+	q.lastCall = now
 	q.active[builder] = now
 	maps.DeleteFunc(q.active, func(_ string, at time.Duration) bool { return now >= at+claimLife })
 }
 
-// nextJob returns the most urgent job of any service. Among equals, the one whose service and commit have waited longest goes first.
+// nextJob returns the most urgent job of any service. Among equals, the service that has waited longest goes first.
 func (q *Queue) nextJob(now time.Duration, builder string) (job, bool) {
 	var jobs []job
-	for _, svc := range q.busyServices().toBuild {
+	for _, svc := range q.state.Services() {
 		if j, ok := q.firstJob(now, svc, builder); ok {
 			jobs = append(jobs, j)
 		}
@@ -250,10 +222,8 @@ func (q *Queue) nextJob(now time.Duration, builder string) (job, bool) {
 	if len(jobs) == 0 {
 		return job{}, false
 	}
-	lastTurn := func(j job) time.Duration { return max(q.lastServed[j.svc.Name()], q.commitServed[j.Id]) }
 	return slices.MinFunc(jobs, func(a, b job) int {
-		return cmp.Or(cmp.Compare(a.Urgency, b.Urgency), cmp.Compare(lastTurn(a), lastTurn(b)),
-			cmp.Compare(q.lastServed[a.svc.Name()], q.lastServed[b.svc.Name()]))
+		return cmp.Or(cmp.Compare(a.Urgency, b.Urgency), cmp.Compare(q.lastServed[a.svc.Name()], q.lastServed[b.svc.Name()]))
 	}), true
 }
 
@@ -263,9 +233,6 @@ func (q *Queue) firstJob(now time.Duration, svc *state.Service, builder string) 
 		return job{}, false
 	}
 	for _, j := range q.backlogOf(svc).toBuild {
-		if !q.mayTake(now, builder, j) {
-			continue
-		}
 		mayBeReclaimed := fleet.Millis(j.Seen.FleetMs) < q.termBegan && now < q.termBegan+reclaimTime
 		if !q.needsBuilding(now, j) || mayBeReclaimed || q.claimOn(now, claimKey{svc.Name(), j.id}, j.Job) != nil || q.reservedForAnother(now, j, builder) {
 			continue
@@ -278,17 +245,14 @@ func (q *Queue) firstJob(now time.Duration, svc *state.Service, builder string) 
 // needsBuilding reports whether a job that may be done has never been, is due for another try, or has had a build lost.
 func (q *Queue) needsBuilding(now time.Duration, j job) bool {
 	gone := func(build string, made *api.Stamp) bool {
-		return j.svc.Build(build) == nil || now > max(fleet.Millis(made.FleetMs), q.termBegan)+LostAfter && slices.ContainsFunc(j.svc.StoredAs(build), q.missing)
-	}
-	if until := j.svc.AwaitsCI(j.id); until > 0 || !j.svc.CanAskForBuilds() {
-		return now >= until
+		return j.svc.Build(build) == nil || now > max(fleet.Millis(made.FleetMs), q.termBegan)+LostAfter && q.missing(build)
 	}
 	if round := j.Round; round != nil {
 		return round.Built == nil || gone(round.Suspect.Build, round.Built) || gone(round.Control.Build, round.Built)
 	}
 	built := fleet.Millis(j.Built.GetFleetMs())
 	switch {
-	case j.IsProbe, j.Status == judge.Unbuilt:
+	case j.Status == judge.Unbuilt:
 		return true
 	case j.Status == judge.BuildFailed:
 		return len(j.FailedOn) == 1 || now >= built+fleet.RetryPause(built-fleet.Millis(j.FirstFailed.GetFleetMs()))
@@ -329,9 +293,51 @@ func (q *Queue) reservedForAnother(now time.Duration, j job, builder string) boo
 		return false
 	}
 	for other := range q.active {
-		if other != builder && q.mayTake(now, other, j) {
+		if other != builder && !q.backsOff(now, other, j.svc) {
 			return now <= fleet.Millis(since.FleetMs+j.svc.Spec.Source.BuildTimeoutMs)
 		}
 	}
 	return false
+}
+
+// leftForWarmBuilder reports whether a builder with a more recent build of the service is idle and may take the commit.
+// The more recent its caches, the less there is to rebuild, and the smaller the delta that is uploaded. A cold builder has to
+// clone the repository and build from nothing, so it is used only when the warm ones are busy.
+func (q *Queue) leftForWarmBuilder(now time.Duration, j job, builder string) bool {
+	svc, warmth := j.svc, map[string]int{}
+	for i, built := range svc.Commits[max(0, len(svc.Commits)-warmCommits):] {
+		if built.Build != "" {
+			warmth[built.Builder] = i + 1
+		}
+	}
+	for key, claim := range q.claims {
+		if theirs, err := q.state.Service(key.service); err == nil {
+			if other, found := theirs.Job(key.job); found && other.BuiltAt() == nil {
+				delete(warmth, claim.Builder) // A second job would slow the first down.
+			}
+		}
+	}
+	for other, asked := range q.idle {
+		if warmth[other] > warmth[builder] && now < asked+idleLife && !q.backsOff(now, other, svc) && !q.reservedForAnother(now, j, other) {
+			return true
+		}
+	}
+	return false
+}
+
+// mustYield reports whether the head of some branch has waited long enough to preempt a claim. One that was not preemptible yields only
+// to a service that has no builder, and only if its own has an older claim, so that each service gets some builds finished.
+func (q *Queue) mustYield(now time.Duration, svc *state.Service, claim *Claim) bool {
+	j, ok := q.nextJob(now, claim.Builder)
+	if !ok || j.Urgency > judge.Newest || now <= max(fleet.Millis(j.Seen.FleetMs), q.lastPreempted)+preemptAfter {
+		return false
+	}
+	var served, hasOlder bool
+	for key, other := range q.claims {
+		if other.expires > now {
+			served = served || key.service == j.svc.Name()
+			hasOlder = hasOlder || key.service == svc.Name() && other.Since < claim.Since
+		}
+	}
+	return claim.preemptible || !served && hasOlder
 }

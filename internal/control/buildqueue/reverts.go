@@ -15,7 +15,7 @@ import (
 func (q *Queue) ClaimRevert(at *api.Stamp, builder string) *api.RevertJob {
 	now := fleet.Millis(at.FleetMs)
 	// Services take turns, so that a repository which cannot be reached holds up no other.
-	services := slices.Clone(q.busyServices().toRevert)
+	services := q.state.Services()
 	slices.SortStableFunc(services, func(a, b *state.Service) int { return cmp.Compare(q.lastRevert(a), q.lastRevert(b)) })
 	for _, svc := range services {
 		if claim := q.reverting[svc.Name()]; claim != nil && claim.Builder != builder && claim.expires > now {

@@ -21,7 +21,7 @@ const (
 // A sourceError is a builder's report that it cannot fetch a service's branch. It is shown to people, and decides nothing.
 type sourceError struct {
 	builder string
-	message string
+	message string // empty if the builder can fetch the branch
 	at      time.Duration
 }
 
@@ -41,54 +41,25 @@ func (q *Queue) backsOff(now time.Duration, builder string, svc *state.Service) 
 func (q *Queue) NoteBranches(at *api.Stamp, builder string, report *api.ClaimCommitRequest) {
 	now := fleet.Millis(at.FleetMs)
 	maps.DeleteFunc(q.setbacks, func(_ string, old setbacks) bool { return now > old.at+builderSilence })
-	if delete(q.setbacks, builder); len(report.Setbacks)+len(report.RevertSetbacks) > 0 {
-		q.setbacks[builder] = setbacks{report.Setbacks, report.RevertSetbacks, now}
-	}
-	q.noteReads(now, builder, report.ReadMsAgo)
-
-	// One builder's error stays until that builder clears it or falls silent. Otherwise the status would alternate
-	// between the builders' reports.
-	maps.DeleteFunc(q.sourceErrors, func(_ string, old sourceError) bool { return old.builder == builder || now > old.at+builderSilence })
-	for service, message := range report.Unreadable {
-		_, isTaken := q.sourceErrors[service]
-		if message = fleet.Line(message, maxSourceErrorBytes); message != "" && !isTaken {
-			q.sourceErrors[service] = sourceError{builder, message, now}
+	q.setbacks[builder] = setbacks{report.Setbacks, report.RevertSetbacks, now}
+	for _, svc := range q.state.Services() {
+		if ago, read := report.ReadMsAgo[svc.Name()]; read {
+			q.branchRead[svc.Name()] = max(q.branchRead[svc.Name()], now-fleet.Millis(ago))
+		}
+		// One builder's error stays until that builder clears it or falls silent. Otherwise the status would alternate
+		// between the builders' reports.
+		if old := q.sourceErrors[svc.Name()]; old.builder == builder || old.message == "" || now > old.at+builderSilence {
+			q.sourceErrors[svc.Name()] = sourceError{builder, fleet.Line(report.Unreadable[svc.Name()], maxSourceErrorBytes), now}
 		}
 	}
-}
-
-// reads is what a builder last said about when it has read each service's branch, and when it said so.
-type reads struct {
-	msAgo map[string]int64
-	at    time.Duration
-}
-
-// noteReads keeps a report as it is, since each of a builder's calls has one about every service. Only one that may have
-// something that its successor lacks is gone through.
-func (q *Queue) noteReads(now time.Duration, builder string, msAgo map[string]int64) {
-	for name, old := range q.reads {
-		if now > old.at+builderSilence || (name == builder && len(msAgo) < len(old.msAgo)) {
-			for service, ago := range old.msAgo {
-				q.branchRead[service] = max(q.branchRead[service], old.at-fleet.Millis(ago))
-			}
-			delete(q.reads, name)
-		}
-	}
-	q.reads[builder] = reads{msAgo, now}
 }
 
 // BranchReadMsAgo returns how long ago the service's head was last known to be the tip of its branch, or nil if it has not been.
 func (q *Queue) BranchReadMsAgo(at *api.Stamp, svc *state.Service) *int64 {
-	read, known := q.branchRead[svc.Name()]
-	for _, said := range q.reads {
-		if ago, hasRead := said.msAgo[svc.Name()]; hasRead {
-			read, known = max(read, said.at-fleet.Millis(ago)), true
-		}
+	if read, ok := q.branchRead[svc.Name()]; ok {
+		return new(at.FleetMs - read.Milliseconds())
 	}
-	if !known {
-		return nil
-	}
-	return new(at.FleetMs - read.Milliseconds())
+	return nil
 }
 
 // NoBuilder is the problem of every service with a source, while no builder calls the leader.
@@ -106,7 +77,7 @@ func (q *Queue) SourceProblem(now time.Duration, svc *state.Service) string {
 		return fmt.Sprintf("%s cannot follow the branch, so check the service's source and that builder's access: %s",
 			e.builder, e.message)
 	}
-	return cmp.Or(q.processorProblem(now, svc), q.WhyUnbuilt(now, svc, nil), q.WhyUnreverted(now, svc, nil), q.Shortage(now, svc))
+	return cmp.Or(q.WhyUnbuilt(now, svc, nil), q.WhyUnreverted(now, svc, nil))
 }
 
 // These are a part of every problem that WhyUnbuilt and WhyUnreverted return.

@@ -12,8 +12,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// A store hashes every build whole, however small its delta. When builds come about as fast as it can take them, uploads
-// that share it all finish late. So the builders of a service with canaries take turns, and the build that matters
+// A store writes every build whole, however small its delta. When builds come about as fast as it can write them, uploads
+// that share its disk all finish late. So the builders of a service with canaries take turns, and the build that matters
 // most goes first.
 
 const (
@@ -26,14 +26,7 @@ const (
 	stuckUploadFactor = 6
 )
 
-// A lane has the uploads that take turns with each other. A probe's delta is a small fraction of a tree's, so in one lane it would wait
-// behind those, and they would seem slow beside it.
-type lane struct {
-	service string
-	probes  bool
-}
-
-// uploads tracks one lane's uploads. It finds out how many the stores can take at once from how much they slow each other.
+// uploads tracks one service's uploads. It finds out how many the stores can take at once from how much they slow each other.
 type uploads struct {
 	// By job: when each upload was allowed to begin, and when each waiting builder last asked.
 	running, waiting map[string]time.Duration
@@ -46,19 +39,14 @@ type uploads struct {
 
 // MustWaitToUpload reports whether a builder that has built a job should let other uploads go first.
 func (q *Queue) MustWaitToUpload(at *api.Stamp, service, job string) bool {
-	if claim := q.claims[claimKey{service, job}]; claim != nil {
-		claim.built = true
-	}
 	svc, err := q.state.Service(service)
-	if err != nil || len(svc.CanaryGroups) == 0 || fleet.IsPinJob(job) {
+	if err != nil || len(svc.CanaryGroups) == 0 {
 		return false
 	}
-	whole, _ := fleet.SplitJob(job)
-	key := lane{service, judge.IsProbe(whole)}
-	if q.uploads[key] == nil {
-		q.uploads[key] = &uploads{running: map[string]time.Duration{}, waiting: map[string]time.Duration{}, limit: leastUploads}
+	if q.uploads[service] == nil {
+		q.uploads[service] = &uploads{running: map[string]time.Duration{}, waiting: map[string]time.Duration{}, limit: leastUploads}
 	}
-	u, now := q.uploads[key], fleet.Millis(at.FleetMs)
+	u, now := q.uploads[service], fleet.Millis(at.FleetMs)
 	maps.DeleteFunc(u.waiting, func(_ string, asked time.Duration) bool { return now > asked+waitingLife })
 	q.noteFinished(now, svc, u)
 	if _, running := u.running[job]; running {
@@ -81,21 +69,14 @@ func (q *Queue) noteFinished(now time.Duration, svc *state.Service, u *uploads) 
 	for _, id := range slices.Sorted(maps.Keys(u.running)) {
 		j, found := svc.Job(id)
 		var build *api.Build
-		if part := svc.DonePart(id); part != nil {
-			build = svc.Build(part.Build)
-		} else if found && j.IsProbe {
-			build = svc.Build(j.Probed.Settled.GetBuild())
-		} else if found && j.Round == nil {
+		if found && j.Round == nil {
 			build = svc.Build(j.Build)
-			if early := svc.Build(j.Storing); early.GetReady() != nil { // Its builder may go on to confirm it with a clean build.
-				build = early
-			}
 		}
 		if build != nil && build.Ready == nil && len(build.Stores) > 0 {
 			continue // The turn lasts until a second store has the build, or that store would fall ever further behind.
 		}
 		if began := u.running[id]; build != nil {
-			u.measure(max(0, fleet.Millis(max(j.BuiltAt().GetFleetMs(), build.Ready.GetFleetMs()))-began))
+			u.measure(max(0, fleet.Millis(max(j.Built.FleetMs, build.Ready.GetFleetMs()))-began))
 		} else if found && j.BuiltAt() == nil {
 			if claim := q.claimOn(now, claimKey{svc.Name(), id}, j); claim != nil && claim.Since <= began {
 				continue
@@ -127,16 +108,14 @@ func (u *uploads) measure(took time.Duration) {
 func (u *uploads) next(now time.Duration, svc *state.Service) (jobs []string) {
 	room, commits := max(0, u.limit-len(u.running)), map[string]bool{}
 	for id := range u.waiting {
-		whole, _ := fleet.SplitJob(id)
-		commit, _ := judge.CommitOf(whole)
+		commit, _ := judge.CommitOf(id)
 		commits[commit] = true
 	}
 	for _, j := range svc.Agenda() {
 		if !commits[j.Id] {
 			continue
 		}
-		parts := slices.DeleteFunc(svc.PartsOf(j.ID()), func(part string) bool { _, waiting := u.waiting[part]; return !waiting })
-		if len(parts) == 0 {
+		if _, waiting := u.waiting[j.ID()]; !waiting {
 			continue
 		}
 		switch {
@@ -145,10 +124,10 @@ func (u *uploads) next(now time.Duration, svc *state.Service) (jobs []string) {
 			room = max(room, 1)
 		case j.Urgency == judge.Blocking && len(u.running) <= u.limit:
 			room = max(room, 1) // It is worth slowing the others for.
-		case (j.Urgency == judge.Spare || j.Urgency == judge.Between) && len(u.running) > 0:
+		case j.Urgency == judge.Spare && len(u.running) > 0:
 			room = 0
 		}
-		jobs = append(jobs, parts...)
+		jobs = append(jobs, j.ID())
 	}
 	return jobs[:min(len(jobs), room)]
 }

@@ -103,16 +103,6 @@ func (t *Term) Behind(clock Clock) (least, most time.Duration, known bool) {
 	return max(0, time.Duration(b.LeastNs)-clock(now)), max(0, time.Duration(b.MostNs)-clock(now)), true
 }
 
-// Missed returns the least time that this leader's clock lacks although it has every entry. A controller that has restarted goes on from
-// the last entry, however long the log had been quiet, and a few such elections would use up the slack of a deadline.
-func (t *Term) Missed(clock Clock) time.Duration {
-	b, now := t.r.bounds.read()
-	if t.LostEntries || !areFresh(b) || b.Term != t.lastCommandTerm {
-		return 0
-	}
-	return max(0, time.Duration(b.LeastNs)-clock(now))
-}
-
 // ClockRan reports whether some controller has stayed up since it heard, within boundsLast, from a leader of this log. Otherwise the
 // fleet's clock may have stood still for any time, or have gone back with a restore.
 func (t *Term) ClockRan() bool {

@@ -52,8 +52,6 @@ type disk struct {
 	snapshotAt atomic.Pointer[position]
 	mu         sync.Mutex
 	writes     map[*write]bool
-	// lastWrite is how long the last finished write took.
-	lastWrite time.Duration
 }
 
 type write struct {
@@ -109,10 +107,7 @@ func (d *disk) write(ctx context.Context, do func() error) error {
 		change()
 	}
 	locked(func() { d.writes[w] = true })
-	defer locked(func() {
-		delete(d.writes, w)
-		d.lastWrite = time.Since(w.began)
-	})
+	defer locked(func() { delete(d.writes, w) })
 	for {
 		err := do()
 		if err == nil {

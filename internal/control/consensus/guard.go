@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 	"github.com/fleetwave/fleetwave/internal/transport/witness"
 )
@@ -121,7 +120,7 @@ func (n *Node) probe(ctx context.Context, fence *api.Signed, roles ...api.Role) 
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	e := evidence{self: n.name, memberList: n.id.MemberList(), stores: map[string]witness.Testimony{},
-		controllers: map[string]*api.Standing{n.name: n.Standing()}, marked: n.marked.Load(), whole: n.disk.isWhole(), fleetAge: n.id.FleetAge()}
+		controllers: map[string]*api.Standing{n.name: n.standing()}, marked: n.marked.Load(), whole: n.disk.isWhole(), fleetAge: n.id.FleetAge()}
 	type answer struct {
 		from  *api.Node
 		reply *api.GuardReply
@@ -171,22 +170,17 @@ func (n *Node) answer(ctx context.Context, call *api.GuardCall) (*api.GuardReply
 			return nil, fmt.Errorf("raising the term: %w", err)
 		}
 	}
-	if r := n.replica.Load(); r != nil && call.Successor != "" {
-		r.expectSuccessor(call.Successor)
+	if r := n.replica.Load(); r != nil && call.Abstain {
+		r.abstain(headStart)
 	}
-	if r := n.replica.Load(); r != nil && call.TimeWrite {
-		wait.Nudge(r.timeWrite)
-	}
-	return &api.GuardReply{Standing: n.Standing()}, nil
+	return &api.GuardReply{Standing: n.standing()}, nil
 }
 
-// Standing describes this controller's term, log and health, for a peer that is booting or a leader that may make way.
-func (n *Node) Standing() *api.Standing {
+// standing describes this controller's term, log and health, for a peer that is booting.
+func (n *Node) standing() *api.Standing {
 	last := n.disk.last()
 	s := &api.Standing{Term: n.disk.term.Load(), LastTerm: last.term, LastIndex: last.index,
 		Stuck: n.disk.writeError() != nil, OpenIntent: n.disk.openIntent()}
-	writeTime, _ := n.disk.writeTime()
-	s.WriteMs = writeTime.Milliseconds()
 	s.Clock, _ = n.bounds.read()
 	s.StateVersion, s.CannotLead = n.stateVersion, n.mayLead() != nil
 	if n.connected != nil {
@@ -194,7 +188,6 @@ func (n *Node) Standing() *api.Standing {
 	}
 	if r := n.replica.Load(); r != nil {
 		s.Voters, s.Learners = r.members()
-		s.RoundTripMs = r.majorityRoundTrip().Milliseconds()
 		s.Running, s.Sound, s.Led = true, !r.behind(), r.leader() != ""
 	} else {
 		s.Voters, s.Learners = split(*n.configuration.Load())

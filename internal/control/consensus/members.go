@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -86,8 +87,7 @@ func (t *Term) RemoveVoter(ctx context.Context, name string) error {
 	if name == t.r.name {
 		// A leader does not remove itself. If it were partitioned while only its own log had the removal, it would
 		// neither stand for election nor vote for a shorter log.
-		t.StepDown()
-		return ErrDeposed
+		return cmp.Or(t.StepDown(ctx), t.await(ctx, func() bool { return false }))
 	}
 	go t.r.raft.RemoveServer(raft.ServerID(name), 0, 0)
 	if err := t.await(ctx, func() bool { return !t.r.isMember(name) }); err != nil {

@@ -46,7 +46,7 @@ func TestOneControllerGrowsToThreeAndItsOldDiskCannotLeadAlone(t *testing.T) {
 		w.eventually(func() bool { return a.node.replica.Load() != nil })
 		w.split(a)
 		time.Sleep(ample)
-		if term, _ := a.leading(); term != nil || lastOf(a.node.Standing()).term > 2 {
+		if term, _ := a.leading(); term != nil || lastOf(a.node.standing()).term > 2 {
 			t.Errorf("it led alone:%s", w.statuses())
 		}
 		w.heal()

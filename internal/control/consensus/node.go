@@ -36,7 +36,7 @@ type Config struct {
 	// FSM must be empty. Its Restore replaces all of its state, and may move it backwards.
 	FSM raft.FSM
 	Log *slog.Logger
-	// Links, if set, names the relays and stores that are connected to this controller. See Term.Successors.
+	// Links, if set, names the relays and stores that are connected to this controller. See Term.FollowersLinks.
 	Links func() []string
 	// Foreign, if set, reports whether a store of the member list belongs to another log, as when this one was founded by mistake.
 	// A leader leaves such a store's mark alone, since that is what tells the controllers to wait for the other log.

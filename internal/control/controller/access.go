@@ -28,12 +28,12 @@ var (
 	viewers     = slices.Concat(deployers, []api.Role{api.Role_ROLE_VIEW})
 	builders    = []api.Role{api.Role_ROLE_BUILDER}
 	controllers = []api.Role{api.Role_ROLE_CONTROLLER}
-	enrolled    = slices.Concat(viewers, builders, controllers,
+	members     = slices.Concat(viewers, builders, controllers,
 		[]api.Role{api.Role_ROLE_RELAY, api.Role_ROLE_STORE, api.Role_ROLE_HOST})
 	// Trusted callers may send large requests.
 	trusted = slices.Concat(admins, builders, controllers)
 	// A caller with no certificate, or with one that has lapsed, has no role.
-	anybody = slices.Concat(enrolled, []api.Role{api.Role_ROLE_UNSPECIFIED})
+	anybody = slices.Concat(members, []api.Role{api.Role_ROLE_UNSPECIFIED})
 )
 
 // mayCall lists the roles that may make each call. Nobody may make a call that is not listed.
@@ -47,17 +47,12 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlGetRolloutProcedure:     viewers,
 	apiconnect.ControlListRolloutsProcedure:   viewers,
 	apiconnect.ControlListHostsProcedure:      viewers,
-	apiconnect.ControlListEndpointsProcedure:  viewers,
-	apiconnect.ControlListPinsProcedure:       viewers,
 	apiconnect.ControlListAuditProcedure:      viewers,
 	apiconnect.ControlListSecretsProcedure:    viewers,
 	apiconnect.ControlGetAccessProcedure:      viewers,
 	apiconnect.ControlDescribeProcedure:       viewers,
 	apiconnect.StatusGetStatusProcedure:       viewers,
 	apiconnect.StatusWatchStatusProcedure:     viewers,
-
-	apiconnect.ControlGetStoresToAvoidProcedure:  slices.Concat(viewers, builders),
-	apiconnect.ControlGetDeliveryReportProcedure: viewers,
 
 	apiconnect.ControlRegisterBuildProcedure: slices.Concat(deployers, builders),
 	apiconnect.ControlStartRolloutProcedure:  deployers,
@@ -67,12 +62,9 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlRebuildProcedure:       deployers,
 	apiconnect.ControlPublishProcedure:       deployers,
 	apiconnect.ControlSteerProcedure:         deployers,
-	apiconnect.ControlResolveProcedure:       deployers,
 	apiconnect.ControlApproveProcedure:       deployers,
 	apiconnect.ControlFreezeProcedure:        deployers,
 	apiconnect.ControlThawProcedure:          deployers,
-	apiconnect.ControlCreatePinProcedure:     deployers,
-	apiconnect.ControlUnpinProcedure:         deployers,
 
 	// A service file chooses the commands that builders run and the user that programs run as, so deployers may not change it.
 	apiconnect.ControlApplyServiceProcedure:  admins,
@@ -89,7 +81,6 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlRecordProcedure:        controllers,
 
 	apiconnect.ControlChangeControllerProcedure: admins,
-	apiconnect.ControlHandOverProcedure:         admins,
 	apiconnect.ControlRotateKeysProcedure:       admins,
 	apiconnect.ControlRetireKeysProcedure:       admins,
 	apiconnect.ControlBackupProcedure:           admins,
@@ -100,7 +91,7 @@ var mayCall = map[string][]api.Role{
 	apiconnect.MembershipListProvidersProcedure: anybody,
 	apiconnect.MembershipSignInProcedure:        anybody,
 	apiconnect.MembershipRenewProcedure:         anybody,
-	apiconnect.MembershipGetRosterProcedure:     enrolled,
+	apiconnect.MembershipGetRosterProcedure:     members,
 
 	apiconnect.MembershipFetchSecretsProcedure: {api.Role_ROLE_HOST},
 	apiconnect.MembershipLeaveProcedure:        {api.Role_ROLE_HOST},

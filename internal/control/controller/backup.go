@@ -65,8 +65,6 @@ func rewriteAddresses(data []byte, change func(address string, isWebhook bool) (
 	if err := proto.Unmarshal(data, snapshot); err != nil {
 		return nil, fmt.Errorf("reading the snapshot: %w", err)
 	}
-	nodes := snapshot.Nodes // They have no such address, and are most of a large fleet's state.
-	snapshot.Nodes = nil
 	err := protorange.Range(snapshot.ProtoReflect(), func(at protopath.Values) (err error) {
 		rewrite := func(address *string, isWebhook bool) {
 			if err == nil && *address != "" {
@@ -79,10 +77,7 @@ func rewriteAddresses(data []byte, change func(address string, isWebhook bool) (
 		}
 		switch m := message.Interface().(type) {
 		case *api.Source:
-			fleet.RewriteRepositories(m, func(address string) string {
-				rewrite(&address, false)
-				return address
-			})
+			rewrite(&m.Repository, false)
 		case *api.Forge:
 			rewrite(&m.Url, false)
 		case *api.Comparison:
@@ -99,6 +94,5 @@ func rewriteAddresses(data []byte, change func(address string, isWebhook bool) (
 	if err != nil {
 		return nil, err
 	}
-	snapshot.Nodes = nodes
 	return proto.MarshalOptions{Deterministic: true}.Marshal(snapshot)
 }

@@ -25,9 +25,6 @@ func (building) FinishCommit(ctx context.Context, req *api.FinishCommitRequest) 
 	if err := termOf(ctx).checkBuilder(ctx); err != nil {
 		return nil, err // Its first claim may have come before it showed its version.
 	}
-	if req.AuditOf != "" {
-		return done(ctx, &api.Command{Service: req.Service, Kind: &api.Command_FinishAudit{FinishAudit: req}})
-	}
 	return done(ctx, &api.Command{Service: req.Service, Kind: &api.Command_FinishCommit{FinishCommit: req}})
 }
 

@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"time"
 
@@ -61,8 +60,6 @@ type controller struct {
 	linked    linked
 	oldNodes  oldNodes
 	handovers handovers
-	// verifying has a place for each link that may verify proofs at once. That leaves some cores to Raft and to decisions.
-	verifying chan struct{}
 	// overruling is held from writing the record of an overrule or a restore until the act has succeeded or the record
 	// has been removed, so that no record of a failed act is sent to the leader.
 	overruling sync.Mutex
@@ -93,7 +90,6 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	c := &controller{Config: cfg, started: time.Now(), machine: newMachine(cfg.Log)}
-	c.verifying = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))
 
 	var err error
 	c.raft, err = consensus.Open(consensus.Config{
@@ -146,7 +142,7 @@ func (c *controller) currentTerm() (t *term, changed <-chan struct{}) {
 	return c.term, c.termChanged.Next()
 }
 
-// syncWithLeader fetches new member lists from the leader, and sends it the records of handovers, overrules and restores.
+// syncWithLeader fetches new member lists from the leader, and sends it the records of overrules and restores.
 func (c *controller) syncWithLeader(ctx context.Context) {
 	leader := client.New(c.Identity)
 	defer leader.Close()
@@ -158,7 +154,6 @@ func (c *controller) syncWithLeader(ctx context.Context) {
 				c.Log.Debug("cannot get the member list yet", "err", err)
 			}
 		}
-		c.handovers.record(ctx, leader)
 		if err := c.recordOverrulings(ctx, leader); err != nil {
 			c.Log.Debug("cannot record the overruling yet", "err", err)
 		}

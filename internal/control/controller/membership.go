@@ -2,7 +2,6 @@ package controller
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/consensus"
-	"github.com/fleetwave/fleetwave/internal/control/members"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
@@ -39,7 +37,7 @@ type membership struct{ *controller }
 // An enrolment is a request that waits to be batched into the next log entry.
 type enrolment struct {
 	*api.Enrolment
-	done chan members.Enrolled
+	done chan state.Enrolled
 }
 
 func tokenHash(secret []byte) []byte {
@@ -56,7 +54,7 @@ func (membership) Enrol(ctx context.Context, req *api.EnrolRequest) (*api.Creden
 		return nil, wire.Refusal(connect.CodeInvalidArgument, err)
 	}
 	t := termOf(ctx)
-	e := &enrolment{&api.Enrolment{TokenHash: tokenHash(req.TokenSecret), Node: req.Node}, make(chan members.Enrolled, 1)}
+	e := &enrolment{&api.Enrolment{TokenHash: tokenHash(req.TokenSecret), Node: req.Node}, make(chan state.Enrolled, 1)}
 
 	// Anybody can call this, so check the request first: a stranger must not be able to fill the log with bad ones.
 	_, err := read(ctx, func(t *term) (*api.Node, uint64, error) {
@@ -103,9 +101,9 @@ func (t *term) keepEnrolling() {
 		for i, e := range batch {
 			switch {
 			case err != nil:
-				e.done <- members.Enrolled{Err: err}
+				e.done <- state.Enrolled{Err: err}
 			case result.Enrolled[i].Err != nil:
-				e.done <- members.Enrolled{Err: refusal(result.Enrolled[i].Err)}
+				e.done <- state.Enrolled{Err: refusal(result.Enrolled[i].Err)}
 			default:
 				e.done <- result.Enrolled[i]
 			}
@@ -141,19 +139,15 @@ func (m membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Cred
 			return n, t.state.DecidedIndex(), nil
 		}
 	})
+	if err == nil && req.Address != "" && req.Address != n.Address && who.Role != api.Role_ROLE_UNSPECIFIED {
+		n = proto.CloneOf(n)
+		n.Address = req.Address
+		err = t.move(ctx, n)
+	}
 	if err != nil {
 		return nil, err
 	}
-	moved := proto.CloneOf(n)
-	moved.Address = cmp.Or(req.Address, n.Address)
-	moved.Processor = cmp.Or(req.Processor, n.Processor, who.Processor) // A restore may have lost what the certificate says.
-	if who.Role == api.Role_ROLE_UNSPECIFIED || proto.Equal(moved, n) {
-		return t.credentials(authority, n)
-	}
-	if err := t.move(ctx, moved); err != nil {
-		return nil, err
-	}
-	return t.credentials(authority, moved)
+	return t.credentials(authority, n)
 }
 
 // renewWithoutLeader serves an admin whose certificate has lapsed, and who may be the only one who can bring a leader back.
@@ -179,10 +173,10 @@ func (c *controller) lapsedAdmin(who *api.Node) *api.Node {
 	return nil
 }
 
-// move records a node's new address or processor.
+// move records a node's new address.
 func (t *term) move(ctx context.Context, n *api.Node) error {
-	if _, err := read(ctx, func(t *term) (*api.Done, uint64, error) { return nil, 0, t.state.CheckMove(n) }); err != nil {
-		return err
+	if err := fleet.CheckNode(n); err != nil {
+		return wire.Refusal(connect.CodeInvalidArgument, err)
 	}
 	t.machine.Lock()
 	if t.moves[n.Name] == nil {
@@ -194,7 +188,7 @@ func (t *term) move(ctx context.Context, n *api.Node) error {
 		return wire.Refusal(connect.CodeResourceExhausted,
 			fmt.Errorf("%s has changed its address too often: wait %v", n.Name, moveEvery))
 	}
-	_, err := t.order(ctx, &api.Command{Kind: &api.Command_MoveNode{MoveNode: &api.Node{Name: n.Name, Address: n.Address, Processor: n.Processor}}})
+	_, err := t.order(ctx, &api.Command{Kind: &api.Command_MoveNode{MoveNode: &api.Node{Name: n.Name, Address: n.Address}}})
 	return err
 }
 
@@ -214,17 +208,8 @@ func (membership) GetRoster(ctx context.Context, _ *api.GetRosterRequest) (*api.
 func (membership) Leave(ctx context.Context, _ *api.LeaveRequest) (*api.Done, error) {
 	who := caller(ctx)
 	_, err := read(ctx, func(t *term) (*api.Done, uint64, error) { return nil, 0, t.state.CheckLeave(who) })
-	if err == nil {
-		_, err = done(ctx, &api.Command{Kind: &api.Command_Leave{Leave: &api.Node{Name: who.Name, PublicKey: who.PublicKey}}})
+	if err != nil {
+		return nil, err
 	}
-	if connect.CodeOf(err) != connect.CodePermissionDenied {
-		return &api.Done{}, err
-	}
-	// The order has no key, so an attempt that an earlier leader took makes this one look like a stranger's.
-	return read(ctx, func(t *term) (*api.Done, uint64, error) {
-		if !t.state.HasLeft(who) {
-			return nil, 0, err
-		}
-		return &api.Done{}, t.state.DecidedIndex(), nil
-	})
+	return done(ctx, &api.Command{Kind: &api.Command_Leave{Leave: &api.Node{Name: who.Name, PublicKey: who.PublicKey}}})
 }

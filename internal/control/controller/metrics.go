@@ -115,8 +115,8 @@ func (c *controller) measure(p *metrics.Scrape) {
 	p.Counter("permits_total", permits, t.driver.HeldBack, "result", "held_back")
 	t.measureServers(p)
 	for _, svc := range t.state.Services() {
-		if s := t.statuses.byService[svc]; s != nil && s.value.Status != nil && !svc.Deleted {
-			t.measureService(p, svc, s.value.Status)
+		if s := t.statuses.byService[svc.Name()]; s != nil && !svc.Deleted {
+			t.measureService(p, svc, s.value)
 		}
 	}
 }
@@ -175,10 +175,6 @@ func (t *term) measureService(p *metrics.Scrape, svc *state.Service, s *api.Serv
 	p.Gauge("rollout_age_seconds", "How long the running rollout has run, or 0.", float64(running)/1000, of()...)
 	p.Gauge("queue_age_seconds", "How long the oldest queued commit has waited, or 0.", float64(waiting)/1000, of()...)
 	p.Gauge("queue_commits", "Commits that are not yet live.", float64(s.QueuedCommits), of()...)
-	p.Gauge("service_source_trouble", "Whether a builder cannot follow the service's branch, or cannot build or revert its commits.",
-		metrics.Bool(s.SourceTrouble != ""), of()...)
-	p.Gauge("service_audit_failed", "Whether incremental builds are off because one differed from a clean build.", metrics.Bool(s.AuditFailure != ""), of()...)
-	p.Gauge("service_aged_fault", "Whether programs have failed at one age, which no bake reaches.", metrics.Bool(s.AgedFault != nil), of()...)
 	p.Gauge("service_frozen", "Whether the service is frozen.", metrics.Bool(s.FrozenBecause != ""), of()...)
 	for kind, label := range map[api.Incident_Kind]string{api.Incident_KIND_PROGRAMS: "programs", api.Incident_KIND_BUILDS: "builds"} {
 		p.Gauge("service_incident", "Whether programs or builds that had passed before are failing now.",
@@ -193,19 +189,6 @@ func (t *term) measureService(p *metrics.Scrape, svc *state.Service, s *api.Serv
 	hosts("all", members.GetCardinality())
 	hosts("present", members.AndCardinality(t.leader.Present()))
 	hosts("troubled", t.leader.Troubled(svc).GetCardinality())
-
-	dark := func(selector string, count uint32) {
-		p.Gauge("dark_hosts", "Counted hosts in the racks or regions of which no host reports, while they keep rollouts from succeeding.",
-			float64(count), of("selector", selector)...)
-	}
-	dark("", 0)
-	tooManySilent := int(s.Health.GetSilent().GetCount()) > fleet.MayBeMissing(int(s.Health.GetHosts()))
-	p.Gauge("service_lacks_hosts", "Whether too many counted hosts are silent for a success.", metrics.Bool(tooManySilent), of()...)
-	if tooManySilent {
-		for _, place := range s.DarkPlaces {
-			dark(place.Selector, place.Hosts)
-		}
-	}
 
 	overdue := func(state string, count uint32) {
 		p.Gauge("rollback_overdue_hosts", "Hosts that had not returned to the previous build by the rollback deadline.",

@@ -7,7 +7,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -16,7 +15,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/transport/rights"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -53,15 +51,11 @@ func readItsRollout(t *term, result state.Result) (*api.Rollout, uint64, error) 
 
 func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (*api.ApplyServiceResponse, error) {
 	spec := cmp.Or(req.Service, &api.Service{})
-	var denied error
 	answer, err := readUnconfirmed(ctx, func(t *term) (*api.ApplyServiceResponse, uint64, error) {
-		denied = checkRightToFollow(caller(ctx), t.state, spec)
 		return replacedSettings(t.state, spec, req.Retry), 0, nil
 	})
 	if failed, ok := err.(*connect.Error); ok {
 		return nil, refusal(failed.Unwrap())
-	} else if denied != nil {
-		return nil, denied
 	}
 	cmd := &api.Command{Key: req.Key, Service: spec.Name, RollOut: req.RollOut, Kind: &api.Command_ApplyService{ApplyService: spec}}
 	cmd.KeepOthersChanges, cmd.IfFileVersion = req.KeepOthersChanges, req.IfFileVersion
@@ -78,19 +72,6 @@ func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (
 		answer.PendingSettings = svc.PendingSettings()
 		return answer, 0, nil
 	})
-}
-
-// checkRightToFollow refuses a new entry of `after` from somebody who may not deploy that service. A follower sees which commits
-// it has, delays its rollbacks and keeps it from being deleted.
-func checkRightToFollow(who *api.Node, state *state.State, spec *api.Service) error {
-	svc, absent := state.Service(spec.Name)
-	for _, name := range spec.After {
-		isNew := absent != nil || !slices.Contains(svc.Spec.After, name)
-		if err := rights.Require(who, api.Role_ROLE_DEPLOY, name); isNew && err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // replacedSettings reports the bars and the withdrawal that happened under the settings that spec is about to replace.
@@ -160,7 +141,7 @@ func (c control) RegisterBuild(ctx context.Context, req *api.RegisterBuildReques
 		}
 		return &api.RegisterBuildResponse{
 			Signature: c.Identity.Authority().Sign(&api.BuildSignature{Build: req.Build, Service: req.Service}),
-			Stores:    c.Identity.Servers(api.Role_ROLE_STORE), Base: svc.StoreBase(req.Build), StoresToAvoid: t.leader.StoresToAvoid(),
+			Stores:    c.Identity.Servers(api.Role_ROLE_STORE), Base: svc.StoreBase(req.Build),
 		}, 0, nil
 	})
 }
@@ -173,10 +154,6 @@ func (control) StartRollout(ctx context.Context, req *api.StartRolloutRequest) (
 func (control) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Rollout, error) {
 	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Rollback{Rollback: req}}
 	return orderThenRead(ctx, cmd, readItsRollout)
-}
-
-func (control) Resolve(ctx context.Context, req *api.ResolveRequest) (*api.Done, error) {
-	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Resolve{Resolve: req}})
 }
 
 func (control) LiftBar(ctx context.Context, req *api.LiftBarRequest) (*api.Done, error) {
@@ -222,7 +199,7 @@ func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (
 
 	record := &api.Token{
 		Hash: tokenHash(token.Secret), Role: req.Role, Name: req.Name, Labels: req.Labels, Services: req.Services,
-		MayLeave: req.MayLeave, MaxHosts: req.MaxHosts, Unmerged: req.Unmerged,
+		MayLeave: req.MayLeave, MaxHosts: req.MaxHosts,
 		TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
 	}
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_CreateToken{CreateToken: record}}

@@ -82,33 +82,14 @@ func describeService(ctx context.Context, t *term, svc *state.Service) *api.GetS
 	return &api.GetServiceResponse{
 		Service: visibleSpec(ctx, svc.Spec), Goal: svc.GoalView(), ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause,
 		AwaitsKeep: svc.Loss != nil, FileVersion: svc.FileVersion, Head: svc.Head, HostCount: uint32(t.state.Members(svc).GetCardinality()), PendingSettings: svc.PendingSettings(),
-		Bundles: t.state.Bundles(svc, svc.Goal, svc.BasesToFetch()...),
-		Stages:  t.leader.Stages(svc), Bases: svc.BasesToFetch(), BranchReadMsAgo: t.leader.BranchReadMsAgo(t.machine.now(), svc),
-		HeadOfOtherBranch: svc.HeadOfOtherBranch, RollingCommit: svc.Running().GetRelease().GetCommit(), OrderUnknown: svc.OrderUnknown(),
-		UnmergedPins: svc.UnmergedPins(),
+		Stages: t.leader.Stages(svc), Bases: svc.BasesToFetch(), BranchReadMsAgo: t.leader.BranchReadMsAgo(t.machine.now(), svc),
 	}
-}
-
-func (control) GetStoresToAvoid(ctx context.Context, _ *api.GetStoresToAvoidRequest) (*api.GetStoresToAvoidResponse, error) {
-	return readUnconfirmed(ctx, func(t *term) (*api.GetStoresToAvoidResponse, uint64, error) {
-		return &api.GetStoresToAvoidResponse{Stores: t.leader.StoresToAvoid()}, 0, nil
-	})
 }
 
 func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api.GetServiceResponse, error) {
 	return read(ctx, readService(req.Service, func(t *term, svc *state.Service) *api.GetServiceResponse {
 		described := describeService(ctx, t, svc)
-		described.EarlierReleases, described.Lives = svc.EarlierReleases(), t.leader.Lives(svc)
-		described.SingleRun = svc.SingleRun
-		for _, later := range t.state.LaterThan(svc) {
-			if later.FollowsRollback() {
-				described.FollowingRollback = append(described.FollowingRollback, later.Name())
-			}
-		}
-		described.HostsByProcessor = map[string]uint32{}
-		for _, p := range t.state.ByProcessor(roaring.AndNot(t.state.Members(svc), t.state.Excluded())) {
-			described.HostsByProcessor[p.Name] = uint32(p.Hosts.GetCardinality())
-		}
+		described.EarlierReleases = svc.EarlierReleases()
 		for _, bar := range svc.Bars[max(0, len(svc.Bars)-barsListed):] {
 			described.Barred = append(described.Barred,
 				&api.BarredBuild{Build: bar.Build, Reason: bar.Reason})
@@ -122,6 +103,18 @@ func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api
 		}
 		return described
 	}))
+}
+
+func (control) ListServices(ctx context.Context, _ *api.ListServicesRequest) (*api.ListServicesResponse, error) {
+	return read(ctx, func(t *term) (*api.ListServicesResponse, uint64, error) {
+		list := &api.ListServicesResponse{}
+		for _, svc := range t.state.Services() {
+			if !svc.Deleted {
+				list.Services = append(list.Services, describeService(ctx, t, svc))
+			}
+		}
+		return list, restsOn(t, t.state.Services()...), nil
+	})
 }
 
 func (control) GetBuild(ctx context.Context, req *api.GetBuildRequest) (*api.Build, error) {
@@ -149,13 +142,8 @@ func (control) GetRollout(ctx context.Context, req *api.GetRolloutRequest) (*api
 	waiting, cancel := context.WithTimeout(ctx, min(fleet.Millis(req.WaitMs), maxRolloutWait))
 	defer cancel()
 	// However the wait ends, the read below gives the answer.
-	var svc *state.Service
 	_ = t.await(waiting, func() bool {
-		if svc != nil && svc.Running().GetId() == req.Rollout { // This spares a search of all services after each entry.
-			return false
-		}
-		found, r, err := t.state.FindRollout(req.Rollout)
-		svc = found
+		svc, r, err := t.state.FindRollout(req.Rollout)
 		ended = r.GetEnding() != nil && (t.leader.MayShow(svc) || t.leader.Inevitable(r))
 		return ended || err != nil
 	})
@@ -192,11 +180,7 @@ func (control) GetCommit(ctx context.Context, req *api.GetCommitRequest) (*api.G
 		if err != nil {
 			return nil, t.state.DecidedIndex(), err
 		}
-		commit := req.Commit
-		for _, svc := range services { // A tree that was pushed for CI stands for the commit that it is about.
-			commit = cmp.Or(svc.PushedJob(req.Commit).GetReport().GetCommit(), commit)
-		}
-		where, err := t.leader.WhereInAll(t.machine.now(), services, commit)
+		where, err := t.leader.WhereInAll(t.machine.now(), services, req.Commit)
 		if err != nil {
 			return nil, t.state.DecidedIndex(), err
 		}

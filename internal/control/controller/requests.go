@@ -13,7 +13,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
-	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/control/statelog"
@@ -45,13 +44,10 @@ func (t *term) order(ctx context.Context, cmd *api.Command) (state.Result, error
 		return state.Result{}, wire.Refusal(connect.CodePermissionDenied, fmt.Errorf("%s has the role %s, but orders about %s need the role admin",
 			who.GetName(), fleet.RoleName(who.GetRole()), fleet.AgentService))
 	}
-	if state.RollsBack(cmd) {
-		ctx = context.WithValue(ctx, urgentKey{}, true)
-	}
 	if err := t.admit(ctx, cmd); err != nil {
 		return state.Result{}, refusal(err)
 	}
-	out := t.submitFor(ctx, cmd)
+	out := t.submit(cmd)
 	if out.Err != nil && !out.InDoubt {
 		return state.Result{}, refusal(out.Err)
 	}
@@ -107,15 +103,9 @@ func (t *term) admit(ctx context.Context, cmd *api.Command) error {
 }
 
 // submit hands a command to the leader, and waits for it to be applied or for the term to end.
-func (t *term) submit(cmd *api.Command) leaderdriver.Outcome { return t.submitFor(t.ctx, cmd) }
-
-func (t *term) submitFor(call context.Context, cmd *api.Command) leaderdriver.Outcome {
+func (t *term) submit(cmd *api.Command) leaderdriver.Outcome {
 	done := make(chan leaderdriver.Outcome, 1)
-	func() {
-		t.lockFor(call)
-		defer t.machine.Unlock()
-		t.driver.Order(cmd, func(out leaderdriver.Outcome) { done <- out })
-	}()
+	t.locked(func() { t.driver.Order(cmd, func(out leaderdriver.Outcome) { done <- out }) })
 	return <-done
 }
 
@@ -168,7 +158,7 @@ func readUnconfirmed[T any](ctx context.Context, look func(*term) (*T, uint64, e
 	return answer, nil
 }
 
-var rejectionCodes = map[rejection.Kind]connect.Code{
+var rejectionCodes = map[state.RejectionKind]connect.Code{
 	state.Invalid:  connect.CodeInvalidArgument,
 	state.NotFound: connect.CodeNotFound,
 	state.Conflict: connect.CodeFailedPrecondition,

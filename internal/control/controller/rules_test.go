@@ -35,11 +35,11 @@ var laterVersion = mutation.Bug{Name: "later-version", Edits: []mutation.Edit{
 		svc.Goal = fleet.ShallowCopy(svc.Goal)
 		svc.Goal.Epoch--
 	}`},
-	{File: "internal/control/state/migrations.go", Old: "// SupportedVersion is the", New: `func init() {
-	migrations = append(migrations, func(s *State) { s.Services()[0].FrozenBecause = "migrated" })
-}
+	{File: "internal/control/state/migrations.go", Old: "var leastVersion = SupportedVersion()", New: `var leastVersion = SupportedVersion()
 
-// SupportedVersion is the`},
+func init() {
+	migrations = append(migrations, func(s *State) { s.Services()[0].FrozenBecause = "migrated" })
+}`},
 }}
 
 type mixedFleet struct {

@@ -33,38 +33,16 @@ func (c control) SetSecret(ctx context.Context, req *api.SetSecretRequest) (*api
 	}
 	c.Identity.Authority().EncryptSecret(secret, req.Value)
 	cmd := &api.Command{Key: req.Key, RollOut: req.RollOut, Kind: &api.Command_SetSecret{SetSecret: secret}}
-	if !req.Again {
-		var err error
-		if cmd.SameAsSecret, err = c.newestWithValue(ctx, req); err != nil {
-			return nil, err
-		}
-	}
 	return orderThenRead(ctx, cmd, func(t *term, result state.Result) (*api.SetSecretResponse, uint64, error) {
-		// A receipt that 0.1.1 has stored has no version.
+		// A receipt that 0.2.0 has stored has no version.
 		newest := fleet.NewestSecret(t.state.Secrets(), req.Service, req.Name)
 		answer := &api.SetSecretResponse{Version: cmp.Or(result.SecretVersion, newest.GetVersion())}
-		answer.Unchanged = answer.Version == newest.GetVersion() && newest.GetId() != secret.Id
 		named := func(ref *api.SecretRef) bool { return ref.Name == req.Name }
 		if svc, err := t.state.Service(req.Service); err == nil && slices.ContainsFunc(fleet.SecretRefs(svc.Spec.Run), named) {
 			answer.PendingSettings = svc.PendingSettings()
 		}
 		return answer, 0, nil
 	})
-}
-
-// newestWithValue returns the id of a secret's newest version if that has the request's value, and otherwise "".
-func (c control) newestWithValue(ctx context.Context, req *api.SetSecretRequest) (string, error) {
-	newest, err := read(ctx, func(t *term) (*api.Secret, uint64, error) {
-		return proto.CloneOf(fleet.NewestSecret(t.state.Secrets(), req.Service, req.Name)), 0, nil
-	})
-	if newest == nil {
-		return "", err
-	}
-	// A version that cannot be read is simply replaced.
-	if value, _ := c.Identity.Authority().DecryptSecret(newest, c.Identity.MemberList().GetKeys()); hmac.Equal(value, req.Value) {
-		return newest.Id, err
-	}
-	return "", err
 }
 
 // secretID names a new version of a secret. An order that is repeated gets the same id only if it has the same value, so the

@@ -16,7 +16,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -77,8 +76,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	if own := c.Identity.MemberList(); elected.LostEntries && fleet.Outranks(own, c.machine.current().MemberList()) {
 		begin.MemberList = own
 	}
-	cfg := rollout.Config{Begin: begin, Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader, LinkedAgo: c.linked.ago(clock.Boot())}
-	c.machine.clock.Advance(elected.Missed(c.machine.clock.Read))
+	cfg := rollout.Config{Begin: begin, Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader}
 	if least, most, known := elected.Behind(c.machine.clock.Read); known {
 		cfg.SurelyBehind, begin.BehindMs = least, new(most.Milliseconds()+1)
 		c.Log.Info("a controller that has stayed up says how much time was lost", "least_ms", cfg.SurelyBehind.Milliseconds(), "most_ms", begin.GetBehindMs())
@@ -101,7 +99,7 @@ func (t *term) run() {
 	t.work.Go(t.keepRaisingVersion)
 	t.work.Go(t.keepEnrolling)
 	t.work.Go(t.keepNotifying)
-	t.work.Go(t.keepComparingFitness)
+	t.work.Go(t.keepComparingReach)
 	t.work.Go(t.keepForgesInformed)
 	tick := time.NewTicker(rollout.StepEvery)
 	defer tick.Stop()
@@ -124,12 +122,9 @@ func (t *term) run() {
 }
 
 func (t *term) takeStep() {
-	effects := t.driver.Step()
-	if len(effects.Overslept) > 0 {
-		t.Log.Debug("services had work to do, and nothing had woken them", "services", effects.Overslept)
-	}
+	t.driver.Step()
 	if t.leader.Begun() {
-		t.statuses.update(t.state, t.driver, effects.Examined)
+		t.statuses.update(t.state, t.driver)
 	}
 }
 
@@ -137,17 +132,6 @@ func (t *term) locked(do func()) {
 	t.machine.Lock()
 	defer t.machine.Unlock()
 	do()
-}
-
-// urgentKey marks the context of a call that is not to wait behind other callers.
-type urgentKey struct{}
-
-func (t *term) lockFor(ctx context.Context) {
-	if ctx.Value(urgentKey{}) != nil {
-		t.machine.Lock()
-	} else {
-		t.machine.LockLast()
-	}
 }
 
 // environment is a term's leaderdriver.Environment. Its methods are called under the machine's lock, so whatever blocks
@@ -229,7 +213,7 @@ func (t *term) await(ctx context.Context, ready func() bool) error {
 	defer tick.Stop()
 	// The unlock is deferred because net/http survives a handler's panic.
 	look := func() (bool, <-chan struct{}) {
-		t.lockFor(ctx)
+		t.machine.Lock()
 		defer t.machine.Unlock()
 		return t.ctx.Err() == nil && t.leader.Begun() && ready(), t.durableChanged.Next()
 	}

@@ -40,7 +40,7 @@ func (t *term) keepNotifying() {
 	var busy sync.Map
 	_ = t.await(t.ctx, func() bool {
 		for _, svc := range t.state.Services() {
-			if len(svc.Outbox) == 0 || !t.leader.MayShow(svc) {
+			if !t.leader.MayShow(svc) {
 				continue
 			}
 			// Consider only each receiver's first notice. If its delivery ended during this loop, a later notice could

@@ -80,8 +80,6 @@ func describe(where *api.GetCommitResponse) (state, string) {
 			return failed, "Held: " + explanation
 		}
 		return running, "Held: " + explanation
-	case "withdrawn":
-		return running, "Withdrawn: " + explanation
 	case "live":
 		return succeeded, "Live"
 	case "reverted":

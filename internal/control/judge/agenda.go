@@ -20,20 +20,17 @@ const (
 	// Newest is the tree that would carry the most commits.
 	Newest
 	Waiting
-	// Between is a tree that can only let a few commits ship a little sooner than the next milestone, or a round that can wait as well.
-	Between
-	// OnTopOfAFault is a tree that will probably fail as an earlier one has, or will.
+	// OnTopOfAFault is a tree that will probably fail as an earlier one has.
 	OnTopOfAFault
 	// Spare is work that no commit is waiting for: a tree that a later one carries, or a round that will probably be lost again.
 	Spare
 	Needless
 )
 
-// A Job is something to build and to try: an entry's tree, its probe, or the two trees of its open round.
+// A Job is something to build and to try: an entry's tree, or else the two trees of its open round.
 type Job struct {
 	*Entry
 	Round   *api.Round
-	IsProbe bool
 	Urgency Urgency
 }
 
@@ -42,22 +39,16 @@ func (j Job) ID() string {
 	switch {
 	case j.Round != nil:
 		return fmt.Sprintf("%s/round-%d-%s", j.Id, j.Round.Number, fleet.TreeID(j.Round.Suspect.Tree))
-	case j.IsProbe:
-		return j.Id + probeSuffix
-	case len(j.Lacks) == 0:
-		return j.Id
-	case j.treeJob == "":
-		j.treeJob = j.Id + "/" + fleet.TreeID(j.Tree())
+	case len(j.Lacks) > 0:
+		return j.Id + "/" + fleet.TreeID(j.Tree())
 	}
-	return j.treeJob
+	return j.Id
 }
 
 // BuiltAt returns when a builder last finished the job, or nil.
 func (j Job) BuiltAt() *api.Stamp {
 	if j.Round != nil {
 		return j.Round.Built
-	} else if j.IsProbe {
-		return j.Probed.Settled.GetEnded()
 	}
 	return j.Built
 }
@@ -67,11 +58,6 @@ func CommitOf(job string) (commit string, round bool) {
 	commit, rest, _ := strings.Cut(job, "/")
 	return commit, strings.HasPrefix(rest, "round-")
 }
-
-const probeSuffix = "/probe"
-
-// IsProbe reports whether a job's ID is that of a probe.
-func IsProbe(job string) bool { return strings.HasSuffix(job, probeSuffix) }
 
 // Job returns the job of the entry's own tree.
 func (e *Entry) Job() Job { return Job{Entry: e, Urgency: e.Urgency} }
@@ -84,27 +70,15 @@ func (e *Entry) RoundJob() (Job, bool) {
 	return Job{Entry: e, Round: e.Trial.Open, Urgency: e.roundUrgency}, true
 }
 
-// agenda gives each entry its urgency, and returns the jobs in order. Among equals rounds go first, then the newest milestone, the
-// oldest probe, and the newest of the other trees.
+// agenda gives each entry its urgency, and returns the jobs in order. Among equals rounds go first, and then the newest tree.
 func (l Line) agenda() (jobs []Job) {
-	// covered means that a later milestone is all but sure to pass, and to carry this tree's commits.
-	head, carried, covered := l.Head(), false, false
-	probing := slices.ContainsFunc(l, func(e *Entry) bool { return e.wantsProbe })
+	head, carried := l.Head(), false
 	for _, e := range slices.Backward(l) {
-		covered = covered && !e.searchesLateFault
 		switch spare := carried || !e.Waits; {
 		case e.Out || e.Stopped, spare && (len(e.Lacks) > 0 || e.Trial.GetReturnsAt() > e.Seq):
 			e.Urgency = Needless
-		case e != head && e.skipsOwnTree(covered):
-			e.Urgency = Needless
 		case spare:
 			e.Urgency = Spare
-		case e.risk >= hopelessRisk && !e.inDoubt():
-			e.Urgency = OnTopOfAFault
-		case probing && e.probeStandsIn && (covered || !e.isMilestone()) && e.Fault == nil:
-			e.Urgency = Between
-		case e.wantsProbe && e.Fault == nil: // As the newest, each commit would take a builder off a job that has had minutes.
-			e.Urgency = Waiting
 		case e == head && e.Fault == nil:
 			e.Urgency = Newest
 		case e == head || e.Fault == nil:
@@ -112,20 +86,10 @@ func (l Line) agenda() (jobs []Job) {
 		default:
 			e.Urgency = OnTopOfAFault
 		}
-		covered = covered || (probing && e.isMilestone() && e.Urgency == Waiting && e.isProvenByProbes())
 		carried = carried || e.Status == Passed && e.MayShip()
 	}
 
-	hurried := 0
 	for _, e := range l {
-		if round := e.Trial.GetOpen(); probing && round != nil && e.roundUrgency == Waiting {
-			// There is a round for each pair of held commits. Those wait for the probes, unless a revert is waiting for them.
-			if hurried == roundsBeforeProbes || (round.Companion != "" && !e.Convicted) {
-				e.roundUrgency = Between
-			} else {
-				hurried++
-			}
-		}
 		if job, open := e.RoundJob(); open {
 			jobs = append(jobs, job)
 		}
@@ -142,49 +106,20 @@ func (l Line) agenda() (jobs []Job) {
 		if !unexplained || e.Stopped {
 			continue
 		}
-		suspicion := e.suspicion()
-		if e.Status == Conflicting && e.NeedsProbe {
-			// Git finds a conflict at once, and the trees are few commits apart. Any other tree would take a builder for minutes.
-			suspicion = slices.DeleteFunc(suspicion, func(other *Entry) bool { return other != e.Parent })
-		} else if e.Status != Conflicting && hurryProbes(append(suspicion, e), e.Status) {
-			e.AwaitsProbes = true
-			continue
-		}
-		for _, untested := range suspicion {
+		for _, untested := range e.suspicion() {
 			if untested.Urgency != Blocking && !untested.Stopped {
 				untested.Urgency = Blocking
 				jobs = append(jobs, untested.Job())
 			}
 		}
 	}
-	var trees []Job
 	for _, e := range slices.Backward(l) {
-		switch {
-		case e.Urgency == Blocking || e.Urgency == Needless:
-		case probing && e.isMilestone():
+		if e.Urgency != Blocking && e.Urgency != Needless {
 			jobs = append(jobs, e.Job())
-		default:
-			trees = append(trees, e.Job())
 		}
 	}
-	for _, e := range l {
-		if job, wanted := e.ProbeJob(); wanted {
-			jobs = append(jobs, job)
-		}
-	}
-	jobs = append(jobs, trees...)
 	slices.SortStableFunc(jobs, func(a, b Job) int { return cmp.Compare(a.Urgency, b.Urgency) })
 	return jobs
-}
-
-// hurryProbes puts first the probes of some entries that may yet explain a failure, and reports whether there are any.
-func hurryProbes(entries []*Entry, failure Status) (found bool) {
-	for _, e := range entries {
-		if e.wantsProbe && (failure != BuildFailed || e.Probed.Status == Unbuilt) {
-			e.probeUrgency, found = Blocking, true
-		}
-	}
-	return found
 }
 
 // suspicion returns the entries whose results would show where a failing entry's fault began: those before it that have yet to take

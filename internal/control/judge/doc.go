@@ -14,7 +14,5 @@
 // A hold can be undone and nobody waits for it, so it may be quick. A revert cannot, and nobody waits for that either, so it is slow.
 // Some commits are never left out (guard.go). They have the same trial, and the train waits for them.
 //
-// Where many commits wait for their results, each is also tried by itself, so that one fault does not hide the next (probes.go).
-//
-// agenda.go puts the line's trees, the probes and the rounds in the order in which builders and canaries should serve them.
+// agenda.go puts the line's trees and the rounds in the order in which builders and canaries should serve them.
 package judge

@@ -14,10 +14,6 @@ type Entry struct {
 	Lacks []string
 	Evidence
 	Urgency Urgency
-	// Probed is about its probe.
-	Probed Evidence
-	// AwaitsProbes means that its tree has failed, and that probes have yet to show where that began.
-	AwaitsProbes bool
 
 	// Parent is the entry whose tree differs from this one's only by this commit, by those in Skips, and by any that return here.
 	// It may be nil.
@@ -35,8 +31,7 @@ type Entry struct {
 	Out bool
 	// Waits means that its tree has something that the stable release lacks.
 	Waits bool
-	// Provisional means that its tree lacks a suspect, and may ship only once that has lost a round. Or it lacks a commit that
-	// may turn out to be under source.in_order.
+	// Provisional means that its tree lacks a suspect, and may ship only once that has lost a round.
 	Provisional bool
 	// Stopped means that its tree lacks a commit that must not be overtaken. It is neither built nor shipped.
 	Stopped bool
@@ -51,23 +46,12 @@ type Entry struct {
 
 	// failure is the evidence that made it a suspect. For a commit that was returning, that is about a later tree.
 	failure Evidence
-	// These are what its own rounds have to show for a name, and for a conviction. Both may still wait for the fate of an earlier commit.
-	keepsLosing, lostWhenDue bool
 	// returnsAt is the first position whose tree may have it again, if it is out only until then.
 	returnsAt uint64
 	// returning has the commits that its tree is the first to have again.
 	returning []*Entry
 	// roundUrgency is that of its open or next round.
 	roundUrgency Urgency
-	// probeStandsIn means that its probe has told, or will tell, what its own tree would.
-	wantsProbe, probeStandsIn bool
-	probeUrgency              Urgency
-	// searchesLateFault means that a long run of its tree would show on which side of it a fault is that has failed a rollout.
-	searchesLateFault bool
-	// risk is the expected number of faults in its tree that probes have yet to find.
-	risk float64
-	// treeJob is the id of its own tree's job, once that has been asked for.
-	treeJob string
 }
 
 // Tree returns the entry's tree.
@@ -130,12 +114,6 @@ func (e Evidence) fixes(fault *Entry) bool {
 	return e.Status == Passed && e.Canaries.PassedIn(fault.FailedIn()...)
 }
 
-// doesWell reports whether a tree has passed or is running. A round has a control of its own, so the search for a suspect need not wait
-// for the end of a bake.
-func (e Evidence) doesWell() bool {
-	return e.Status == Passed || (e.Status == Untried && e.Canaries.Running.GetOpened() != nil)
-}
-
 // awaitsResult reports whether builders or canaries have yet to say something about a tree, and may still do so.
 func (e Evidence) awaitsResult() bool {
 	return e.Status == Unbuilt || e.Status == Untried && e.Canaries.Cancelled < MaxCancelledRuns
@@ -168,14 +146,6 @@ func ids(entries []*Entry) (ids []string) {
 		ids = append(ids, e.Id)
 	}
 	return ids
-}
-
-// idsLike is ids. It returns the likely list if that is right, which it is for nearly every commit after nearly every change.
-func idsLike(likely []string, entries []*Entry) []string {
-	if slices.EqualFunc(likely, entries, func(id string, e *Entry) bool { return id == e.Id }) {
-		return slices.Clip(likely)
-	}
-	return ids(entries)
 }
 
 // anyOf reports whether one of some commits is among the entries.

@@ -11,8 +11,6 @@ import (
 type Branch struct {
 	// Commits are those that have yet to ship and the last few that have, oldest first. None is dropped or ignored.
 	Commits []*api.Commit
-	// Remembered also has the older ones, and those that are dropped or ignored.
-	Remembered []*api.Commit
 	// ShippedSeq is the position of the stable release, and Floor is the oldest position that may ship after a rollback.
 	ShippedSeq, Floor uint64
 	// ThawedSeq is the newest commit at the last thaw. Nothing was tried while the service was frozen.
@@ -24,15 +22,7 @@ type Branch struct {
 	MayHold, MayRevert bool
 	RevertAfter        time.Duration
 	HasCanaries        bool
-	// MayProbe means that commits may be tried out of their order, on a tree that has passed.
-	MayProbe bool
-	BadShare float64
-	// LateFaultUpTo is the position of a rollout that has failed after more than a bake, while its fault is being looked for. Or it is zero.
-	// PassedBrieflyUpTo is then the newest position whose tree has passed an ordinary bake.
-	LateFaultUpTo, PassedBrieflyUpTo uint64
-	// OutlastedUpTo is the newest position whose tree is still running well after longer than that fault has taken to show.
-	OutlastedUpTo uint64
-	// BuiltElsewhere means that a team's own CI makes the builds, and none can be asked for.
+	// BuiltElsewhere means that a team's own CI makes the builds, so none can be asked for.
 	BuiltElsewhere bool
 	// Outage means that programs which have passed before are failing, so that a failure says nothing about a commit.
 	Outage bool
@@ -40,12 +30,8 @@ type Branch struct {
 	// Evidence sums up what is known of a commit's tree without some earlier commits. It ignores the failures that ended at or before
 	// a fleet time.
 	Evidence func(c *api.Commit, without []string, sinceMs int64) Evidence
-	// ProbeEvidence does the same for a commit's probe.
-	ProbeEvidence func(c *api.Commit, sinceMs int64) Evidence
 	// Live reports whether the stable or the rolling release has a commit.
 	Live func(*api.Commit) bool
-	// KeptOffHosts reports whether a service that this one comes after may never let a round's trees run.
-	KeptOffHosts func(*api.Round) bool
 	// Find returns any commit that is remembered, or nil.
 	Find func(id string) *api.Commit
 	// Before returns the id of the position just before a commit, which may be that of an ignored one.
@@ -63,7 +49,6 @@ const (
 	BuildFailed
 	Untried
 	Passed
-	// Failed is on canaries, also if a trial has barred the build for it. Barred is by a rollout or an operator.
 	Failed
 	Barred
 )

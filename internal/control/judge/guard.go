@@ -31,22 +31,6 @@ func (w *walk) guard(c *api.Commit) api.Hold_Guard {
 	return unguarded
 }
 
-// stopOvertaking is for the commits that a release had left out before source.in_order came to cover them, or before CI ceased to build
-// such trees. No further commit ships without those.
-func (w *walk) stopOvertaking() {
-	for _, e := range w.out {
-		overtaken, mustBeIn := e.Seq < w.tip && e.Hold != nil, e.InOrder || w.BuiltElsewhere
-		if !overtaken || !mustBeIn || e.Hold.Guard != unguarded {
-			continue
-		}
-		needed := withTheirNeeds([]*Entry{e}, w.out)
-		if slices.ContainsFunc(needed, func(e *Entry) bool { return e.OnTrial || e.HoldOrder != nil }) {
-			w.takeBack(needed)
-			e.Hold.Guard = w.guard(e.Commit)
-		}
-	}
-}
-
 // mayFixRollback reports whether a waiting commit could be what an operator thawed the service for.
 func (b *Branch) mayFixRollback(c *api.Commit) bool { return c.Seq > b.ShippedSeq && c.Seq <= b.Floor }
 
@@ -57,21 +41,17 @@ func (b *Branch) belowFloor(c *api.Commit) bool { return c.Seq > b.ShippedSeq &&
 func needs(e *Entry, out []*Entry) (needed []*Entry) {
 	conflicts, overruled := e.Settled.GetConflictsWith(), e.Trial.GetFreedBy() != ""
 	for _, other := range out {
-		declared := !overruled && DependsOn(e.Commit, other.Commit)
+		names := func(prefix string) bool {
+			has := func(id string) bool { return strings.HasPrefix(id, prefix) }
+			return has(other.Id) || slices.ContainsFunc(other.Merged, has)
+		}
+		declared := !overruled && slices.ContainsFunc(e.DependsOn, names)
 		conflicting := e.Status == Conflicting && (len(conflicts) == 0 || slices.Contains(conflicts, other.Id))
 		if declared || conflicting {
 			needed = append(needed, other)
 		}
 	}
 	return needed
-}
-
-// DependsOn reports whether a commit's message says that it needs another.
-func DependsOn(c, other *api.Commit) bool {
-	return slices.ContainsFunc(c.DependsOn, func(prefix string) bool {
-		has := func(id string) bool { return strings.HasPrefix(id, prefix) }
-		return has(other.Id) || slices.ContainsFunc(other.Merged, has)
-	})
 }
 
 // withTheirNeeds returns some left-out commits together with all that they need in turn, oldest first.

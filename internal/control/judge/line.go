@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -18,8 +17,7 @@ type Review struct {
 // Judge reviews a branch. It changes nothing that it is given.
 func Judge(b *Branch) Review {
 	w := newWalk(b, math.MaxUint64)
-	head := w.line.Head()
-	if slices.ContainsFunc(w.out, func(e *Entry) bool { return e.returnsAt > head.seq() }) && !w.restsOnItsRun(head) {
+	if head := w.line.Head(); slices.ContainsFunc(w.out, func(e *Entry) bool { return e.returnsAt > head.seq() }) {
 		// The commit with which another was to return has been left out itself. On a quiet branch no later one would come.
 		w = newWalk(b, head.seq())
 	}
@@ -27,18 +25,10 @@ func Judge(b *Branch) Review {
 		if e.OnTrial {
 			w.decide(e)
 			w.planRound(e)
-			e.AwaitsFix = e.AwaitsFix || e.Convicted && w.awaitsWholeRound(e)
+			e.AwaitsFix = e.AwaitsFix || e.Convicted && (e.Trial.Open.GetWhole() || e.Next != nil && e.Next.Round.Whole)
 		}
 	}
-	w.planProbes()
 	return Review{Line: w.line, Agenda: w.line.agenda()}
-}
-
-// restsOnItsRun reports whether an entry is the head only because its unfinished run makes a suspect of the next. If a commit returned in
-// its tree, that run would be cancelled, and the suspicion with it, again and again.
-func (w *walk) restsOnItsRun(head *Entry) bool {
-	isSuspectedChild := func(e *Entry) bool { return e.Parent == head && e.Suspect() }
-	return head != nil && head.Status == Untried && head.doesWell() && slices.ContainsFunc(w.out, isSuspectedChild)
 }
 
 func (e *Entry) seq() uint64 {
@@ -63,8 +53,7 @@ type walk struct {
 	faults []*Entry
 	parent *Entry
 	// When a commit is cleared, the later ones that failed before then get another try: the cause was probably the same.
-	// For probes, only one counts that had failed on hosts.
-	clearedMs, freedOnHostsMs int64
+	clearedMs int64
 }
 
 func newWalk(b *Branch, lastReturn uint64) *walk {
@@ -81,11 +70,7 @@ func newWalk(b *Branch, lastReturn uint64) *walk {
 		case c.Seq >= w.tip:
 			w.step(c, b.Commits[i+1:])
 		case live:
-			e := w.examine(c, c.Without, nil)
-			if w.mayShowLate(e) {
-				w.readProbe(e)
-			}
-			w.join(e)
+			w.join(w.examine(c, c.Without, nil))
 		default:
 			w.leftBehind(c)
 		}
@@ -130,47 +115,30 @@ func (w *walk) examine(c *api.Commit, lacks []string, returning []*Entry) *Entry
 // leftBehind takes a commit that a later one has overtaken.
 func (w *walk) leftBehind(c *api.Commit) {
 	e := w.examine(c, c.Without, nil)
-	// A commit loses its hold while a rollout has it, and that rollout may have failed. What its message declares still counts.
-	needed := slices.Clone(c.Hold.GetNeeds())
-	for _, declared := range ids(needs(&Entry{Commit: c}, w.out)) {
-		if !slices.Contains(needed, declared) {
-			needed = append(needed, declared)
-		}
-	}
 	reason := api.Hold_REASON_RETURNING
 	switch {
 	case c.HoldOrder != nil:
 		reason = api.Hold_REASON_ORDER
 	case c.Trial.GetHeld() != nil:
 		reason, e.OnTrial = api.Hold_REASON_LOST, true
-	case anyOf(needed, w.out):
+	case anyOf(c.Hold.GetNeeds(), w.out):
 		reason = api.Hold_REASON_NEEDS
-	case c.InOrder:
-		e.returnsAt = w.tip
 	default:
 		e.returnsAt = max(w.tip, min(c.Trial.GetReturnsAt(), w.lastReturn))
 	}
-	w.leaveOut(e, reason, needed)
+	w.leaveOut(e, reason, c.Hold.GetNeeds())
 }
 
 // step finds the tree of a commit that no later one has overtaken, and puts the commit in the line or leaves it out.
 func (w *walk) step(c *api.Commit, later []*api.Commit) {
-	if !w.Live(c) {
-		w.stopOvertaking()
-	}
 	lacking, returning := w.releasedBy(c, true)
-	e := w.examine(c, idsLike(c.Without, lacking), returning)
+	e := w.examine(c, ids(lacking), returning)
 	if fails := !e.OnTrial && e.Failing() && e.Status != Barred; len(returning) > 0 && (fails || e.Status == Conflicting) {
 		// What returns is suspected only where this commit has done well without it. Otherwise it waits for a later one.
 		stillOut, _ := w.releasedBy(c, false)
 		alone := w.examine(c, ids(stillOut), nil)
 		if fails && (w.Live(c) || alone.fixes(e)) && !w.Outage && !w.inherits(e) {
 			w.suspectReturning(e)
-			w.step(c, later)
-			return
-		}
-		if e.Status == Conflicting && (w.Live(c) || alone.Status > Conflicting) {
-			w.findConflictOnReturn(e)
 			w.step(c, later)
 			return
 		}
@@ -182,10 +150,7 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 		w.step(c, later)
 		return
 	}
-	w.readProbe(e)
-	if !e.OnTrial && len(needed) == 0 {
-		e.OnTrial = w.beginsAFault(e) || guard == unguarded && (w.accusedByProbe(e, later) || w.beginsALateFault(e, later))
-	}
+	e.OnTrial = e.OnTrial || len(needed) == 0 && w.beginsAFault(e)
 	returnsAt := min(c.Trial.GetReturnsAt(), w.lastReturn)
 	switch {
 	case guard == api.Hold_GUARD_LIVE:
@@ -209,7 +174,7 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 		e.Hold = &api.Hold{Reason: reasonOfTrial(e), Guard: guard}
 	}
 	for _, lacked := range lacking {
-		e.Provisional = e.Provisional || lacked.HoldReason() == api.Hold_REASON_SUSPECT || lacked.Hold != nil && lacked.OrderUnknown
+		e.Provisional = e.Provisional || lacked.HoldReason() == api.Hold_REASON_SUSPECT
 		e.Stopped = e.Stopped || lacked.Hold.GetGuard() != unguarded
 	}
 	w.out = lacking
@@ -248,9 +213,6 @@ func (w *walk) join(e *Entry) {
 		}
 		w.faults = append(w.faults, e)
 	}
-	if e.Trial.GetOnHosts() {
-		w.freedOnHostsMs = max(w.freedOnHostsMs, e.Trial.Freed.GetFleetMs())
-	}
 	w.line, w.parent, w.clearedMs = append(w.line, e), e, e.ClearedMs
 }
 
@@ -275,8 +237,9 @@ func (w *walk) beginsAFault(e *Entry) bool {
 	case BuildFailed:
 		return !w.BuiltElsewhere && p.Status >= Untried
 	case Failed:
-		onlyUnproven := e.NeedsProbe && e.Probed.Status != Passed && p.isProvenByProbes()
-		return !w.Outage && !w.belowFloor(p.Commit) && (p.doesWell() || onlyUnproven)
+		// A round has a control of its own, so it need not wait for the end of the parent's bake.
+		doesWell := p.Status == Passed || p.Status == Untried && p.Canaries.Running.GetOpened() != nil
+		return !w.Outage && !w.belowFloor(p.Commit) && doesWell
 	}
 	return false
 }
@@ -363,50 +326,12 @@ func (w *walk) suspectReturning(failed *Entry) {
 			e.Hold.Reason = api.Hold_REASON_LOST // Nobody need wait for it to lose again.
 		}
 	}
-	// Earlier trees that lack a suspect were put in the line before it was one.
-	for _, e := range w.line {
-		lacksSuspect := slices.ContainsFunc(suspects, func(suspect *Entry) bool {
-			return suspect.Hold.Reason == api.Hold_REASON_SUSPECT && slices.Contains(e.Lacks, suspect.Id)
-		})
-		e.Provisional = e.Provisional || (lacksSuspect && !e.Out && e.Seq > w.tip)
-	}
 	// One that was suspected before what it needs can have no control, and joins the rounds of that instead.
 	for _, e := range w.out {
 		if e.HoldReason() == api.Hold_REASON_SUSPECT && anyOf(e.Hold.Needs, suspects) && !slices.Contains(suspects, e) {
 			e.OnTrial, e.Hold.Reason, suspects = false, api.Hold_REASON_NEEDS, append(suspects, e)
 		}
 	}
-}
-
-// findConflictOnReturn takes a tree that git cannot make because of some commit that returns in it, and halves those to find the first.
-// That one needs what it conflicts with. Until it is found, only as many return as the next step of the search takes.
-func (w *walk) findConflictOnReturn(e *Entry) {
-	returning := slices.SortedFunc(slices.Values(e.returning), func(a, b *Entry) int { return cmp.Compare(a.Seq, b.Seq) })
-	letReturn := func(n int) *Entry {
-		for i, back := range returning {
-			if back.returnsAt = e.Seq; i >= n {
-				back.returnsAt++
-			}
-		}
-		lacking, returned := w.releasedBy(e.Commit, true)
-		return w.examine(e.Commit, ids(lacking), returned)
-	}
-	fit, tooMany := 0, len(returning)
-	for fit+1 < tooMany {
-		switch n := (fit + tooMany) / 2; letReturn(n).Status {
-		case Unbuilt:
-			return
-		case Conflicting:
-			tooMany = n
-		default:
-			fit = n
-		}
-	}
-	conflicting, first := letReturn(tooMany), returning[fit]
-	lacking, _ := w.releasedBy(e.Commit, true)
-	letReturn(len(returning))
-	first.Hold.Reason, first.Hold.Needs = api.Hold_REASON_NEEDS, slices.Concat(first.Hold.Needs, ids(needs(conflicting, lacking)))
-	first.returnsAt = e.Seq + 1
 }
 
 // takeBack puts commits in the line again, because one that must not be left out needs them. That one may be their fix. It reports

@@ -30,18 +30,8 @@ func (w *walk) planRound(e *Entry) {
 		return
 	}
 	control := w.controlFor(e)
-	if control == nil && w.mayBuildBesideParent(e) {
-		e.Next = &Wanted{Round: w.roundOn(e.Parent, e, e)}
-		if ended := fleet.Millis(t.GetLast().GetEnded().GetFleetMs()); ended > 0 {
-			e.Next.Due = ended + fleet.ProbePause(ended-fleet.Millis(t.Began.GetFleetMs()))
-		}
-		return
-	}
 	if control == nil || slices.ContainsFunc(e.Hold.GetNeeds(), func(id string) bool { return slices.Contains(control.Lacks, id) }) {
 		return
-	}
-	if e.Probed.Failing() && control.awaitsSearch() {
-		return // A probe can be ahead of the search for an earlier fault.
 	}
 	round, last := w.roundOn(control, e, nil), t.GetLast()
 	if last == nil {
@@ -51,105 +41,78 @@ func (w *walk) planRound(e *Entry) {
 
 	ended := fleet.Millis(last.Ended.FleetMs)
 	age := ended - fleet.Millis(t.Began.GetFleetMs())
-	due := ended
 	switch companion := w.untriedCompanion(e); {
-	case last.Outcome == api.Round_OUTCOME_VOID && last.Built == nil && e.Probed.Failing():
-		e.Next = &Wanted{round, ended}
-		return
 	case last.Outcome == api.Round_OUTCOME_VOID:
-		due += fleet.ProbePause(age)
+		e.Next = &Wanted{round, ended + fleet.ProbePause(age)}
 	case last.Outcome == api.Round_OUTCOME_PASSED && last.Companion == e.Id && t.Held != nil:
 		e.Next = &Wanted{w.roundOn(control, e, e), ended} // It has passed without its dependants, and is to do so again.
 		return
-	case t.Held == nil || round.MayBeFixed || t.LostInARow < lossesToName && !w.wouldBeRepeated(e, round, due):
+	case t.Held == nil || t.LostInARow < lossesToName || round.MayBeFixed:
 		e.Next = &Wanted{round, ended}
 		return
-	case t.LostInARow < lossesToName:
 	case companion != nil && companion.Seq <= round.Reach:
 		e.Next = &Wanted{w.roundOn(control, e, companion), ended}
 		return
-	case e.lostWhenDue && e.Out && t.LastLost.Reach >= w.lastPossibleFix(e) && w.decidesRevert(e, round):
-		due = afterShortOutage(t.LastLost, age, fleet.Millis(control.Settled.GetTookMs()))
+	case e.Convicted && e.Out && t.LastLost.Reach >= w.lastPossibleFix(e) && w.decidesRevert(e, round):
+		e.Next = &Wanted{round, ended + fleet.ProbePause(age)} // One short outage must not fail a fix twice.
 	case w.decidesRevert(e, round):
-		due = min(ended+fleet.RetryPause(age/2), max(ended, fleet.Millis(w.revertDueMs(e))))
+		e.Next = &Wanted{round, min(ended+fleet.RetryPause(age/2), max(ended, fleet.Millis(w.revertDueMs(e))))}
 	default:
-		due += fleet.RetryPause(age / 2)
-	}
-	if !w.wouldBeRepeated(e, round, due) {
-		e.Next = &Wanted{round, due}
+		e.Next = &Wanted{round, ended + fleet.RetryPause(age/2)}
 	}
 	// A suspect must not go without its own round for long, since the train waits for that.
-	// Nor may a control that keeps failing make every round a whole one.
-	bothFailed := last.Outcome == api.Round_OUTCOME_VOID && last.Suspect.Result == api.CanaryRun_RESULT_FAILED
-	if !last.Whole || (t.Held != nil && !bothFailed) {
-		w.planWholeRound(e, round, min(due, ended+fleet.ProbePause(age)))
+	if whole := w.wholeRound(e, round); whole != nil && (t.Held != nil || !last.Whole) {
+		e.Next = &Wanted{whole, min(e.Next.Due, ended+fleet.ProbePause(age))}
 	}
 }
 
-// afterShortOutage returns when a lost round may be repeated, so that one short outage cannot fail a fix in both. If it was lost on
-// hosts, the time that the next takes to build is part of the pause.
-func afterShortOutage(lost *api.Round, age, usualBuild time.Duration) time.Duration {
-	due := fleet.Millis(lost.Ended.FleetMs) + fleet.ProbePause(age)
-	if lost.Suspect.Build != "" {
-		due -= min(fleet.Millis(lost.Built.GetFleetMs()-lost.Began.GetFleetMs()), usualBuild)
+// wholeRound returns a round that tries the branch as it is, or nil if none is called for. Faults and fixes can be so entangled that
+// nothing passes with only some of them. So the oldest that is left out has such a round when the branch has gone quiet, when leaving
+// commits out has not helped, and before it is reverted while others are held too.
+func (w *walk) wholeRound(e *Entry, usual *api.Round) *api.Round {
+	oldest := slices.IndexFunc(w.line, func(other *Entry) bool { return other.Out && other.OnTrial })
+	if !e.Out || w.line[oldest] != e {
+		return nil
 	}
-	return due
-}
-
-// wouldBeRepeated reports whether canaries are better spared a round: the revert is due by then, and trees that are being tried will soon let
-// a round reach all the commits that the revert waits for.
-func (w *walk) wouldBeRepeated(e *Entry, round *api.Round, at time.Duration) bool {
-	mayFree := round.MayBeFixed || e.Trial.LostInARow == 0
-	if mayFree || !round.OnHosts || !w.MayRevert || !e.Out || at < fleet.Millis(w.revertDueMs(e)) {
-		return false
+	tree, tip := &api.Tree{}, e
+	for _, other := range w.line {
+		isLacked := func(id string) bool { return slices.Contains(tree.Without, id) }
+		if other.Out && (other.HoldOrder != nil || slices.ContainsFunc(other.Hold.Needs, isLacked)) {
+			tree.Without = append(tree.Without, other.Id)
+		} else if !other.Stopped {
+			tip = other
+		}
 	}
-	last := w.lastPossibleFix(e)
-	return slices.ContainsFunc(w.line, func(later *Entry) bool {
-		onItsWay := later.MayShip() && later.Fault == nil && (later.Status == Unbuilt || w.HasCanaries && later.awaitsResult())
-		return later.Seq > round.Reach && later.Seq <= last && onItsWay
-	})
-}
-
-// awaitsSearch reports whether a tree has a fault that is still being looked for. One that has been found may stay in the line for good.
-func (e *Entry) awaitsSearch() bool {
-	fault := e.Fault
-	if fault == nil || fault.Status == Barred {
-		fault = e
+	tree.Commit, tree.Without = tip.Id, slices.DeleteFunc(tree.Without, func(id string) bool { return w.Find(id).Seq > tip.Seq })
+	head, id := w.line.Head(), fleet.TreeID(tree)
+	quiet := tip.Seen.GetFleetMs() <= e.Trial.Last.Began.GetFleetMs()
+	isHeldToo := func(other *Entry) bool { return other != e && other.Out && other.Trial.GetHeld() != nil }
+	lastChance := w.MayRevert && e.Convicted && !e.Trial.Last.Whole && slices.ContainsFunc(w.line, isHeldToo)
+	if id == e.Trial.TriedWhole || id == fleet.TreeID(usual.Suspect.Tree) || !quiet && !lastChance && (head == nil || !head.Failing()) {
+		return nil
 	}
-	return fault.Failing() && (fault.Suspect() || (!fault.OnTrial && len(fault.suspicion()) > 0))
-}
-
-// mayBuildBesideParent reports whether a suspect can have a round of builds alone. The control may then be a tree that no host may run.
-// Later suspects wait for this one, so without that round no tree might ever pass and become its control.
-func (w *walk) mayBuildBesideParent(e *Entry) bool {
-	failedToBuild := e.Suspect() && !e.OnHosts()
-	return failedToBuild && e.Out && e.Parent != nil && e.Parent.Seq >= w.tip && len(e.Hold.Needs) == 0
-}
-
-// headsForRevert reports whether a commit will be reverted if it goes on losing.
-func (w *walk) headsForRevert(e *Entry) bool {
-	oneHost := e.Trial.OnHosts && len(e.Trial.LostOn) < 2
-	return w.MayRevert && !w.BuiltElsewhere && e.keepsLosing && !oneHost
+	return &api.Round{
+		Number: usual.Number, Settings: usual.Settings, Control: usual.Control, Suspect: &api.Round_Side{Tree: tree},
+		Reach: tip.Seq, Whole: true, MayBeFixed: true, OnHosts: w.HasCanaries,
+	}
 }
 
 // decidesRevert reports whether a round is all that a revert would lack, once that is due.
 func (w *walk) decidesRevert(e *Entry, round *api.Round) bool {
 	t := e.Trial
-	if !w.headsForRevert(e) {
+	if !w.MayRevert || w.BuiltElsewhere || !e.Named || t.OnHosts && len(t.LostOn) < 2 {
 		return false
 	}
 	if !e.Out {
-		return e.Named && !e.Convicted
+		return !e.Convicted
 	}
 	last := w.lastPossibleFix(e)
-	return round.Reach >= last && (!e.lostWhenDue || w.lostUpTo(t) < last)
+	return round.Reach >= last && (!e.Convicted || w.lostUpTo(t) < last)
 }
 
 // urgencyOfRound puts first the rounds that the train is waiting for. Those that can only confirm what is known take spare slots.
 func (w *walk) urgencyOfRound(e *Entry) Urgency {
 	t, open := e.Trial, e.Trial.GetOpen()
-	// A round that began as a spare one may still be waiting for a builder when the revert is due. Only a busy branch has none to spare.
-	latestMs := max(open.GetBegan().GetFleetMs(), w.Commits[len(w.Commits)-1].Seen.GetFleetMs())
 	switch {
 	case e.Fixed:
 		return Spare
@@ -157,7 +120,7 @@ func (w *walk) urgencyOfRound(e *Entry) Urgency {
 		return Blocking
 	case t.GetLostInARow() < lossesToName, open.GetMayBeFixed(), len(open.GetDependants()) > 0:
 		return Waiting
-	case w.MayRevert && latestMs >= w.revertDueMs(e) && (!e.Convicted || e.AwaitsFix):
+	case w.MayRevert && open.GetBegan().GetFleetMs() >= w.revertDueMs(e) && (!e.Convicted || e.AwaitsFix):
 		return Waiting
 	}
 	return Spare
@@ -172,13 +135,6 @@ func (w *walk) controlFor(e *Entry) *Entry {
 		return e.Parent
 	}
 	oldest := max(e.Parent.seq(), w.tip)
-	if e.Bar != nil && e.Bar.Convicted == "" { // On its parent it would give the build that a rollout has barred.
-		next := slices.IndexFunc(w.line, func(later *Entry) bool { return later.Seq > e.Seq && !later.Out })
-		if next < 0 {
-			return nil
-		}
-		oldest = max(oldest, w.line[next].Seq)
-	}
 	for _, base := range slices.Backward(w.line) {
 		lacksIt := base.Seq < e.Seq || slices.Contains(base.Lacks, e.Id)
 		switch {
@@ -225,18 +181,13 @@ func (w *walk) roundOn(control, e, companion *Entry) *api.Round {
 
 	// The two sides must differ in nothing else. A build command may fail on any commit that Fleetwave has made, and an ignored
 	// commit may be at fault, if source.paths leaves out something that the build reads.
-	tip := w.Find(round.Suspect.Tree.Commit)
-	atTip := &api.Tree{Commit: tip.Id, Without: slices.DeleteFunc(lacks, func(id string) bool { return w.Find(id).GetSeq() > tip.Seq })}
-	switch {
+	switch tip := w.Find(round.Suspect.Tree.Commit); {
 	case tip.Id == control.Id:
 	case len(round.Suspect.Tree.Without) > 0:
-		round.Control.Tree = atTip
+		round.Control.Tree = &api.Tree{Commit: tip.Id, Without: slices.DeleteFunc(lacks, func(id string) bool { return w.Find(id).Seq > tip.Seq })}
 	default:
 		next := w.Commits[slices.IndexFunc(w.Commits, func(c *api.Commit) bool { return c.Seq > control.Seq })]
 		round.Control.Tree.Commit = cmp.Or(w.Before(next), control.Id)
-		if e.Out && w.KeptOffHosts(round) { // An earlier service may have shipped an ignored commit only together with its later revert.
-			round.Control.Tree = atTip
-		}
 	}
 	round.MayBeFixed = companion != nil && companion != e || w.differsFromLastLoss(e, round)
 	return round

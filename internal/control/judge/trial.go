@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // This file says how a commit's trial follows from its rounds. Each function returns a new record, and leaves the old one as it was.
@@ -23,9 +24,6 @@ func Begin(e *Entry, coin uint64, now *api.Stamp) *api.Trial {
 	t := copyOf(e.Trial)
 	if t.Held == nil {
 		t.OnHosts, t.Regions, t.LastFailedOn = e.OnHosts(), e.FailedIn(), e.failure.Canaries.FailedOn()
-		if run := e.failure.lateFailure(); run != nil {
-			t.LongBakeMs = min(run.LongBakeMs, (run.Ended.FleetMs-run.Opened.FleetMs)*3/2)
-		}
 		if t.Began == nil || t.Began.FleetMs <= t.Freed.GetFleetMs() {
 			t.Began, t.TriedWith = cmp.Or(e.failure.FirstFailure(), now), nil
 		}
@@ -59,8 +57,8 @@ func End(trial *api.Trial, outcome api.Round_Outcome, headSeq uint64, now *api.S
 	round := t.Open
 	round.Outcome, round.Ended, t.Last, t.Open = outcome, now, round, nil
 	switch {
-	case outcome == api.Round_OUTCOME_LOST && round.Whole:
-		t.LostWhole = round.Suspect.Tree
+	case round.Whole && round.Suspect.Result == api.CanaryRun_RESULT_FAILED:
+		t.TriedWhole = fleet.TreeID(round.Suspect.Tree)
 	case outcome == api.Round_OUTCOME_LOST && round.Companion != "":
 		t.TriedWith = append(t.TriedWith, round.Companion)
 	case outcome == api.Round_OUTCOME_PASSED:
@@ -69,12 +67,6 @@ func End(trial *api.Trial, outcome api.Round_Outcome, headSeq uint64, now *api.S
 			return Free(t, t.Held != nil, "", headSeq, now), true
 		}
 	case outcome == api.Round_OUTCOME_LOST:
-		if round.Builder != "" && t.LastLost.GetBuilder() == "" {
-			t.LostInARow = 0 // Rounds on the old builds of a team's own CI do not count towards a conviction.
-		}
-		if round.OnLoneCanary != t.LastLost.GetOnLoneCanary() && len(t.LostOn) < 2 {
-			t.LostOn = nil // Otherwise a second host would count although it had never run the control.
-		}
 		t.LostTwiceUpTo = min(t.LastLost.GetReach(), round.Reach)
 		t.Losses, t.LostInARow, t.PassedInARow = t.Losses+1, t.LostInARow+1, 0
 		t.Held, t.LastLost, t.LastFailedOn = cmp.Or(t.Held, now), round, round.Suspect.FailedOn

@@ -29,19 +29,12 @@ func (w *walk) decide(e *Entry) {
 	if oneHost {
 		enough++
 	}
-	e.keepsLosing = t.LostInARow >= enough && t.Losses >= t.Passes+enough
-	e.Named = e.keepsLosing && !w.mayNeedWhatItLacked(e) && !mayBeADependant(e)
+	keepsLosing := t.LostInARow >= enough && t.Losses >= t.Passes+enough
+	e.Named = keepsLosing && !w.mayNeedWhatItLacked(e) && !mayBeADependant(e)
 	builtAnew := t.LastLost.GetBuilder() != ""
-	e.lostWhenDue = t.LastLost.GetBegan().GetFleetMs() >= w.revertDueMs(e) && t.LastLost.GetSettings() == w.Settings
-	e.Convicted = e.Named && !e.Fixed && !oneHost && builtAnew && e.lostWhenDue
+	lasting := t.LastLost.GetBegan().GetFleetMs() >= w.revertDueMs(e) && t.LastLost.GetSettings() == w.Settings
+	e.Convicted = e.Named && !e.Fixed && !oneHost && builtAnew && lasting
 	e.AwaitsFix = e.Convicted && (!w.triedUpTo(e, w.lostUpTo(t), w.lastPossibleFix(e)) || w.untriedCompanion(e) != nil || t.Open.GetCompanion() != "")
-	e.AwaitsFix = e.AwaitsFix || e.Convicted && runsAgain(t)
-}
-
-// runsAgain reports whether the build that has lost is in another round. It cannot be barred until that has ended.
-func runsAgain(t *api.Trial) bool {
-	side := t.Open.GetSuspect()
-	return side.GetBuild() != "" && side.Build == t.LastLost.Suspect.Build && side.Result == api.CanaryRun_RESULT_UNSPECIFIED
 }
 
 // mayNeedWhatItLacked reports whether a commit has last lost without an earlier one that is still on the branch. Git does not see
@@ -60,10 +53,9 @@ func mayBeADependant(e *Entry) bool {
 
 // mustLoseAloneAgain reports whether the loss that would get a commit reverted had its dependants, and no round without them has
 // followed. An earlier one may have been lost to an outage, and the fault that remains may be theirs.
-func (w *walk) mustLoseAloneAgain(e *Entry) bool {
+func mustLoseAloneAgain(e *Entry) bool {
 	last := e.Trial.GetLast()
-	decisive := e.keepsLosing && e.lostWhenDue && w.lostUpTo(e.Trial) >= w.lastPossibleFix(e)
-	if !decisive || len(e.Trial.LastLost.Dependants) == 0 {
+	if !e.Convicted || len(e.Trial.LastLost.Dependants) == 0 {
 		return false
 	}
 	return last.Number == e.Trial.LastLost.Number || last.Companion == e.Id && last.Outcome == api.Round_OUTCOME_VOID
@@ -87,38 +79,13 @@ func (b *Branch) FixesAfter(e *Entry) string { return b.Commits[b.inTime(e)-1].I
 
 // lastPossibleFix returns the newest position that a revert waits for.
 func (w *walk) lastPossibleFix(e *Entry) uint64 {
-	last := w.beforeOthersReverts(e, w.Commits[min(w.inTime(e)+lateCommits, len(w.Commits))-1].Seq)
+	last := w.Commits[min(w.inTime(e)+lateCommits, len(w.Commits))-1].Seq
 	for _, id := range e.PossibleFixes {
 		if c := w.Find(id); c != nil && !c.Dropped {
 			last = max(last, min(c.Seq, w.Commits[len(w.Commits)-1].Seq))
 		}
 	}
 	return last
-}
-
-// beforeOthersReverts goes back from a position past the reverts of other culprits that were left out. The rounds of an entry that is left
-// out have lacked those already, so their reverts cannot be its fix.
-func (w *walk) beforeOthersReverts(e *Entry, position uint64) uint64 {
-	wasInLine := func(id string) bool {
-		c := w.Find(id)
-		culprit := w.Find(c.GetRevertedWith())
-		return culprit.GetRevert().GetCommit() == "" || !w.treeLacks(e.Trial.GetLastLost().GetSuspect().GetTree(), c)
-	}
-	for _, c := range slices.Backward(w.Commits) {
-		if c.Seq > position {
-			continue
-		} else if !e.Out || c.Seq <= e.Seq || len(c.Reverts) == 0 || slices.ContainsFunc(c.Reverts, wasInLine) {
-			return c.Seq
-		}
-	}
-	return position
-}
-
-// treeLacks reports whether a commit is after a tree's position, left out of it, or reverted in it.
-func (w *walk) treeLacks(t *api.Tree, c *api.Commit) bool {
-	tip := w.Find(t.GetCommit()).GetSeq()
-	undone := c.RevertedBy != "" && w.isUndoneAt(c.Id, tip) && !slices.Contains(t.GetWithout(), c.RevertedBy)
-	return c.Seq > tip || undone || slices.Contains(t.GetWithout(), c.Id)
 }
 
 // lostUpTo returns the position up to which no commit is a held one's fix. An outage may have failed one round, so it takes two,
@@ -149,7 +116,7 @@ func (w *walk) triedUpTo(e *Entry, reach, position uint64) bool {
 func (w *walk) untriedCompanion(e *Entry) *Entry {
 	if !e.Out {
 		return nil
-	} else if mayBeADependant(e) || w.mustLoseAloneAgain(e) {
+	} else if mayBeADependant(e) || mustLoseAloneAgain(e) {
 		return e
 	}
 	for _, other := range w.line {

@@ -2,13 +2,14 @@ package leaderdriver
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/fleet/statuspack"
 )
 
 // Every relay plans the swarm again when the set of absent hosts changes. That costs more in a larger fleet, so there
@@ -27,13 +28,13 @@ type broadcast struct {
 
 	goals      byService[*api.Signed]
 	dismissals byService[*api.Signed]
-	statuses   byService[statuspack.Packed]
+	statuses   byService[*api.ServiceStatus]
 	absent     item[[]byte]
-	catalogue  catalogue
+	catalogue  item[*api.Catalogue]
 
 	// dismissedBy has, by service, the goal of which its dismissal was made.
 	dismissedBy map[string]*api.Goal
-	// serial is that of the replicated state at the last step.
+	// serial is that of the replicated state when the catalogue was last compared with it.
 	serial uint64
 	// absentAt is when the absent hosts were last looked up, on the fleet's clock.
 	absentAt time.Duration
@@ -44,6 +45,48 @@ type item[T any] struct {
 	version uint64
 }
 
+// byService has one item for each service, in the order in which they were first set.
+type byService[T any] struct {
+	items []item[T]
+	index map[string]int
+}
+
+func (s *byService[T]) set(service string, value T, version uint64) {
+	if s.index == nil {
+		s.index = map[string]int{}
+	}
+	if _, ok := s.index[service]; !ok {
+		s.index[service] = len(s.items)
+		s.items = append(s.items, item[T]{})
+	}
+	s.items[s.index[service]] = item[T]{value, version}
+}
+
+// A feed is how far one link has got with the items of a byService.
+type feed[T proto.Message] struct {
+	version uint64 // every item that had changed by then has been sent, or is in unsent
+	unsent  []int  // by index, so that what is sent is the latest value
+}
+
+// next returns the items for one message. Those that have waited longest go first.
+func (f *feed[T]) next(from *byService[T], version uint64) (values []T) {
+	waiting := f.unsent
+	for i, item := range from.items {
+		if item.version > f.version && !slices.Contains(waiting, i) {
+			f.unsent = append(f.unsent, i)
+		}
+	}
+	f.version = version
+	for size := 0; len(f.unsent) > 0; f.unsent = f.unsent[1:] {
+		value := from.items[f.unsent[0]].value
+		if size += proto.Size(value); size > maxServicesBytes && len(values) > 0 {
+			break
+		}
+		values = append(values, value)
+	}
+	return values
+}
+
 func (b *broadcast) nextVersion() uint64 {
 	b.version++
 	return b.version
@@ -52,18 +95,22 @@ func (b *broadcast) nextVersion() uint64 {
 func (t *Term) updateBroadcast(goals []*api.Goal) {
 	b := &t.broadcast
 	for _, goal := range goals {
-		t.signInto(&b.goals, goal)
+		b.goals.set(goal.Service, t.env.Sign(goal), b.nextVersion())
 		t.updateDismissal(goal)
 	}
 
 	if serial := t.state.Serial(); serial != b.serial {
+		// The version rises even if the catalogue is the same, since relays may have new hosts to hear of.
 		b.serial = serial
-		b.nextVersion() // Relays may have new hosts to hear of.
+		version, catalogue := b.nextVersion(), t.state.Catalogue()
+		catalogue.Hosts = t.hostsOfServices()
+		if b.catalogue.value == nil || !sameCatalogue(catalogue, b.catalogue.value) {
+			b.catalogue = item[*api.Catalogue]{proto.CloneOf(catalogue), version}
+		}
 	}
 
 	now := fleet.Millis(t.env.Now().FleetMs)
-	t.updateCatalogue(now)
-	if now-b.absentAt < max(minAbsentGap, absentGapPerHost*time.Duration(t.state.HostCount())) {
+	if now-b.absentAt < max(minAbsentGap, absentGapPerHost*time.Duration(t.state.AllHosts().GetCardinality())) {
 		return
 	}
 	b.absentAt = now
@@ -82,18 +129,30 @@ func (t *Term) updateDismissal(goal *api.Goal) {
 	}
 	if last := b.dismissedBy[goal.Service]; last == nil || !fleet.SameMembers(last, goal) || last.Reissued != goal.Reissued {
 		b.dismissedBy[goal.Service] = goal
-		t.signInto(&b.dismissals, fleet.Dismissal(goal))
+		b.dismissals.set(goal.Service, t.env.Sign(fleet.Dismissal(goal)), b.nextVersion())
 	}
 }
 
-func (t *Term) signInto(goals *byService[*api.Signed], goal *api.Goal) {
-	signed := t.env.Sign(goal)
-	goals.set(goal.Service, signed, proto.Size(signed), t.broadcast.nextVersion())
+// hostsOfServices leaves out the services that are for every host.
+func (t *Term) hostsOfServices() map[string]*api.Selector {
+	hosts := map[string]*api.Selector{}
+	for _, svc := range t.state.Services() {
+		if svc.Spec.Hosts != nil {
+			hosts[svc.Name()] = svc.Spec.Hosts
+		}
+	}
+	return hosts
+}
+
+// sameCatalogue ignores the version.
+func sameCatalogue(a, b *api.Catalogue) bool {
+	return slices.EqualFunc(a.Builds, b.Builds, func(a, b *api.CatalogueEntry) bool { return proto.Equal(a, b) }) &&
+		maps.EqualFunc(a.Hosts, b.Hosts, func(a, b *api.Selector) bool { return proto.Equal(a, b) })
 }
 
 // PublishStatus sends a service's status to the relays, which serve it to operators.
-func (t *Term) PublishStatus(status statuspack.Packed) {
-	t.broadcast.statuses.set(status.Status.Service, status, status.Size(), t.broadcast.nextVersion())
+func (t *Term) PublishStatus(status *api.ServiceStatus) {
+	t.broadcast.statuses.set(status.Service, status, t.broadcast.nextVersion())
 	for _, l := range t.links {
 		l.wakeIfBehind()
 	}

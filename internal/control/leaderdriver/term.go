@@ -106,15 +106,14 @@ func New(env Environment, number uint64, replica *statelog.Replica, cfg rollout.
 	return t
 }
 
-// Step lets the Leader decide, and carries out its decisions. It returns those.
-func (t *Term) Step() rollout.Effects {
+// Step lets the Leader decide, and carries out its decisions. It returns the goals that it has published.
+func (t *Term) Step() []*api.Goal {
 	if t.over {
-		return rollout.Effects{}
+		return nil
 	}
 	links := t.sortedLinks()
 	for _, l := range links {
 		l.passSummaryOn()
-		l.passInventoryOn()
 	}
 
 	effects := t.Leader.Step(t.env.Now())
@@ -143,7 +142,7 @@ func (t *Term) Step() rollout.Effects {
 		})
 	}
 	if !t.Leader.Begun() {
-		return effects
+		return nil
 	}
 
 	t.updateBroadcast(effects.Goals)
@@ -151,7 +150,7 @@ func (t *Term) Step() rollout.Effects {
 		l.queueForHosts(effects)
 		l.wakeIfBehind()
 	}
-	return effects
+	return effects.Goals
 }
 
 // Order takes a command from an operator or a builder. It calls done exactly once, perhaps before it returns.

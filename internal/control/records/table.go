@@ -59,13 +59,6 @@ func (t *Table) Clone() *Table {
 	return &Table{t.number, t.checksum, maps.Clone(t.records), maps.Clone(t.excluded)}
 }
 
-// Share saves memory by using another table's copy of a record, if that is equal.
-func (t *Table) Share(other *Table, key string) {
-	if theirs := other.records[key]; theirs != nil && Diff(key, t.records[key], theirs) == nil {
-		t.records[key] = theirs
-	}
-}
-
 // Number is that of the last batch.
 func (t *Table) Number() uint64 { return t.number }
 

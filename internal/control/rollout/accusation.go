@@ -8,7 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/members"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 )
 
 // The relays' reports are enough to roll a build back, but a stolen relay could have made them up. So a bar needs the hosts' own proofs.
@@ -20,10 +20,8 @@ const proofPatience = 5 * time.Second
 // accusation is what stands behind the relays' word against a rollout's release.
 type accusation struct {
 	// What the hosts have proved. Each is nil while there is no reason to ask.
-	failure      *proofs // that the release has failed, and is to blame
+	failure      *proofs // that the release has failed
 	worseTraffic *proofs // that their requests have gone worse
-	// control is the hosts on the stable release that are asked to prove that theirs have not.
-	control controlProofs
 	// startedAt has, for each relay, the hosts that it has reported to have started the release.
 	startedAt map[string]*roaring.Bitmap
 	// unprovenSince is when a verdict began to wait for proofs, or zero if none is waiting.
@@ -37,14 +35,14 @@ type accusation struct {
 func (p *progress) seekProofs() []*api.Challenge {
 	a := &p.accusation
 	if !p.failed.IsEmpty() && a.failure == nil {
-		a.failure = p.newProofs(&api.Challenge{Service: p.Service, Release: p.Release.Id, FailedIn: p.Id, ToBlame: true})
+		a.failure = p.newProofs(&api.Challenge{Service: p.Service, Release: p.Release.Id, FailedIn: p.Id})
 	}
 	if a.failure != nil {
-		a.failure.want(p.accusers())
+		a.failure.want(p.failed)
 	}
 	// Any host has a bad moment now and then, so these proofs are not saved up from one suspicion to the next.
 	if !p.traffic.decides() || p.traffic.whyBad() == "" && !p.traffic.watch.Confirming() {
-		a.worseTraffic, a.control = nil, controlProofs{}
+		a.worseTraffic = nil
 	} else {
 		// A slow moment on one host does not confirm the failed requests of another.
 		ignoreLatency := !p.traffic.watch.BadByLatency
@@ -54,35 +52,8 @@ func (p *progress) seekProofs() []*api.Challenge {
 			})
 		}
 		a.worseTraffic.want(p.started)
-		a.control.ask(p, ignoreLatency)
 	}
-	return slices.Concat(a.failure.due(p.now()), a.worseTraffic.due(p.now()), a.control.due(p.now()), p.control.steady.due(p.now()))
-}
-
-// controlSample is how many hosts speak for the control.
-const controlSample = 9
-
-// controlProofs are those of some hosts on the stable release, that their requests go as well as before. An outage would deny them.
-type controlProofs struct{ *proofs }
-
-// ask chooses the hosts. They are in the regions of the accusers, if any host is left there. A relay cannot say that none is.
-func (c *controlProofs) ask(p *progress, ignoreLatency bool) {
-	if c.proofs == nil || c.challenge.IgnoreLatency != ignoreLatency {
-		c.proofs = p.newProofs(&api.Challenge{Service: p.Service, Release: p.Previous.GetId(), AsControl: true, IgnoreLatency: ignoreLatency})
-	}
-	hosts := roaring.And(p.counted, p.reported(api.Fact_KIND_HEALTHY, p.Previous.GetId()))
-	if near := p.hostsInRegions(p.state.RegionsOf(p.provenWorse())); near.Intersects(roaring.AndNot(p.counted, p.assigned)) {
-		hosts.And(near)
-	}
-	if beyond, err := hosts.Select(controlSample); err == nil {
-		hosts.RemoveRange(uint64(beyond), roaring.MaxRange)
-	}
-	c.want(hosts)
-}
-
-// suffice reports whether most of the hosts that are asked have given a proof.
-func (c controlProofs) suffice() bool {
-	return c.proofs != nil && 2*count(c.provenAmong(c.wanted)) > count(c.wanted)
+	return slices.Concat(a.failure.due(p.now()), a.worseTraffic.due(p.now()))
 }
 
 // whyBuildIsProvenBad is whyBuildIsBad, without the reasons that one relay could have made up. The leader makes comparisons itself.
@@ -106,24 +77,18 @@ func (p *progress) provenWorse() *roaring.Bitmap {
 }
 
 // worseTrafficIsProven reports whether two hosts have proved it, or one of two, and in some region more than chance explains.
-// If the verdict rests on a control, that must have given its proofs too.
 func (p *progress) worseTrafficIsProven() bool {
-	if p.traffic.watch.Controlled && p.Previous != nil && !p.accusation.control.suffice() {
-		return false
-	}
 	proven := p.provenWorse()
-	return (count(proven) > 1 || count(p.assigned) <= 2) && slices.ContainsFunc(p.state.Regions(), func(region *members.Region) bool {
+	return (count(proven) > 1 || count(p.assigned) <= 2) && slices.ContainsFunc(p.state.Regions(), func(region *state.Region) bool {
 		return proven.AndCardinality(region.Hosts) > p.assigned.AndCardinality(region.Hosts)/flakyOneIn
 	})
 }
 
 // noteWitnesses records which relays have seen which hosts start the release.
 func (p *progress) noteWitnesses() {
-	for _, relay := range p.reports.relaysOn(p.Service) {
+	for _, relay := range p.reports.relays {
 		seen := cmp.Or(p.accusation.startedAt[relay.name], roaring.New())
-		if started := relay.set(p.Service, fact{kind: api.Fact_KIND_STARTED, subject: p.Id}); started != nil {
-			seen.Or(started.presentIfNew(relay, p))
-		}
+		seen.Or(relay.hostsWith(p.Service, fact{kind: api.Fact_KIND_STARTED, subject: p.Id}))
 		p.accusation.startedAt[relay.name] = seen
 	}
 }

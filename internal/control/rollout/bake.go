@@ -21,8 +21,6 @@ type bake struct {
 	service string
 	release *api.Release
 	policy  *api.Policy
-	// processors are those of the build's variants.
-	processors []string
 
 	// assigned are the hosts that have been told to run the release, and healthy are those of them that do so now.
 	assigned, healthy *roaring.Bitmap
@@ -37,7 +35,6 @@ func newBake(t *term, service string, release *api.Release, policy *api.Policy) 
 	return &bake{
 		term: t, service: service, release: release, policy: policy, comparisons: make([]comparisonState, len(policy.Comparisons)),
 		assigned: roaring.New(), healthy: roaring.New(), started: roaring.New(), failed: roaring.New(),
-		processors: t.processorsOf(service, release),
 	}
 }
 
@@ -63,7 +60,7 @@ func (b *bake) reported(kind api.Fact_Kind, subject string) *roaring.Bitmap {
 
 // tooMany reports whether flaky hosts cannot explain so many failures.
 func (b *bake) tooMany(failed *roaring.Bitmap) bool {
-	return count(failed) > count(b.assigned)/flakyOneIn || b.tooManyOfOneVariant(failed)
+	return count(failed) > count(b.assigned)/flakyOneIn
 }
 
 // silent returns the hosts that started the release and are no longer reporting.

@@ -21,11 +21,10 @@ const restAfterTimeout = 10 * time.Minute
 type canaries struct {
 	*term
 	// groups, rounds and doubted are those of the replicated state, as of the service's change at readIndex.
-	readIndex  uint64
-	groups     []*canaryGroup
-	rounds     []*canaryRound
-	doubted    *roaring.Bitmap
-	processors []string
+	readIndex uint64
+	groups    []*canaryGroup
+	rounds    []*canaryRound
+	doubted   *roaring.Bitmap
 	// restingUntil says, by group number, when a group whose run timed out is tried again.
 	restingUntil map[uint32]time.Duration
 	// usualDelay is a moving average of the time from a commit's merge to its pass, or zero before the first.
@@ -43,7 +42,6 @@ type canaryGroup struct {
 	free   bool
 	// live are the hosts that could try a build now, and trusted are those of them that are not doubted.
 	live, trusted *roaring.Bitmap
-	partial       bool // see markPartialGroups
 }
 
 // observe brings the groups and their rounds up to date with the replicated state and the hosts' reports.
@@ -58,7 +56,6 @@ func (k *canaries) observe(svc *state.Service) {
 		}
 		g.trusted = roaring.AndNot(g.live, k.doubted)
 	}
-	k.markPartialGroups(svc)
 	for _, round := range k.rounds {
 		round.observe(k.doubted)
 	}
@@ -70,7 +67,6 @@ func (k *canaries) observe(svc *state.Service) {
 
 func (k *canaries) read(svc *state.Service) {
 	k.readIndex, k.groups, k.doubted = svc.ChangedIndex, nil, k.state.HostsNamed(svc.DoubtedHosts)
-	k.processors = svc.Spec.Source.GetProcessors()
 	for i, g := range svc.CanaryGroups {
 		number := uint32(i + 1)
 		k.groups = append(k.groups, &canaryGroup{CanaryGroup: g, number: number, hosts: state.Hosts(g.Hosts), free: svc.RoundOf(number) == nil})
@@ -109,7 +105,7 @@ func (k *canaries) noteEnded(svc *state.Service, round *canaryRound) {
 // liveGroups counts the groups that could judge a build now.
 func (k *canaries) liveGroups() (n int) {
 	for _, g := range k.groups {
-		if !g.trusted.IsEmpty() && !g.partial && !g.Borrowed {
+		if !g.trusted.IsEmpty() && !g.Borrowed {
 			n++
 		}
 	}
@@ -182,7 +178,7 @@ func (k *canaries) freeGroups() []*canaryGroup {
 // like cards, region by region and rack by rack, so each group spans as many of both as it can.
 func (k *canaries) newLayout(svc *state.Service) *api.GroupCanaries {
 	borrowed, _ := k.hostToBorrow(svc)
-	hosts, layout := k.state.TryingCanaries(svc), &api.GroupCanaries{BorrowedHost: borrowed}
+	hosts, layout := k.state.Canaries(svc), &api.GroupCanaries{BorrowedHost: borrowed}
 	grouped, groups, borrowed := roaring.New(), 0, uint32(0)
 	for _, g := range k.groups {
 		if g.Borrowed {
@@ -195,8 +191,8 @@ func (k *canaries) newLayout(svc *state.Service) *api.GroupCanaries {
 	if r := svc.Running(); r != nil && !hosts.Equals(grouped) {
 		hosts.AndNot(state.Hosts(r.CountedHosts)) // They become canaries when the rollout ends.
 	}
-	wanted := k.groupsOfEachProcessor(fleet.CanaryGroups(svc.Spec, count(hosts), svc.Good()...), hosts)
-	if hosts.Equals(grouped) && wanted == groups && layout.BorrowedHost == borrowed && k.groupsAreMixed(hosts) {
+	wanted := fleet.CanaryGroups(svc.Spec, count(hosts), svc.Good()...)
+	if hosts.Equals(grouped) && wanted == groups && layout.BorrowedHost == borrowed {
 		return nil
 	}
 
@@ -206,7 +202,6 @@ func (k *canaries) newLayout(svc *state.Service) *api.GroupCanaries {
 			deck = append(deck, roaring.And(rack.Hosts, hosts).ToArray()...)
 		}
 	}
-	sortByProcessor(deck, k.byProcessor(hosts))
 	for first := range wanted {
 		group := roaring.New()
 		for i := first; i < len(deck); i += wanted {
@@ -260,10 +255,8 @@ func (k *canaries) hostToBorrow(svc *state.Service) (host uint32, needed bool) {
 		return all[max(0, slices.IndexFunc(all, func(other uint32) bool { return other > host }))], true
 	}
 	for _, choice := range []*roaring.Bitmap{best, hosts} {
-		for host := range roaring.Values(choice) {
-			if isDown := !k.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, svc.Stable().Id).Contains(host); isDown || k.shardThatNeeds(svc, host) == "" {
-				return host, true
-			}
+		if !choice.IsEmpty() {
+			return choice.Minimum(), true
 		}
 	}
 	return 0, false
@@ -339,6 +332,16 @@ func (k *canaries) run(record *api.CanaryRun) *canaryRun {
 		}
 	}
 	return nil
+}
+
+func (k *canaries) takeProofs(batch *api.ProofBatch) {
+	for _, round := range k.rounds {
+		for _, run := range round.runs {
+			for _, proofs := range run.allProofs() {
+				proofs.take(k.term, batch)
+			}
+		}
+	}
 }
 
 // status describes the canaries, or is nil for a service that has none.

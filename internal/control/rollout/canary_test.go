@@ -100,27 +100,6 @@ func TestCanariesSpanTheRegionsAndAreOutOfTheCount(t *testing.T) {
 	}
 }
 
-func TestABuildThatAwaitsItsBuilderIsTriedOnlyOnce(t *testing.T) {
-	for _, id := range []string{"good", "bad"} {
-		t.Run(id, func(t *testing.T) {
-			r := newCanaryRig(t, 2, 2)
-			r.crashes = is("bad")
-			r.Merge(id)
-			r.Must(&api.Command{Kind: &api.Command_RegisterBuild{
-				RegisterBuild: &api.RegisterBuildRequest{Build: r.Publish(id), SizeBytes: 1, Commit: id, Attempt: 1},
-			}})
-			if r.runFor(10 * canaryBake); len(r.runsOf(id)) != 1 {
-				t.Errorf("it has had %d runs", len(r.runsOf(id)))
-			}
-			if r.Built(id); id == "good" {
-				r.untilShipped(id)
-			} else {
-				r.settle(id)
-			}
-		})
-	}
-}
-
 func TestCulpritsAreNamedAfterTheirFixesHaveShipped(t *testing.T) {
 	r := newCanaryRig(t, 3, 3)
 	r.crashes = is("bad1", "on-top", "bad2")
@@ -413,25 +392,6 @@ func TestALoneCanaryNamesACulpritThoughItsParentKeepsPassing(t *testing.T) {
 		}
 		r.land("fix")
 		r.untilShipped("fix")
-	}
-}
-
-func TestASickCanaryThatJoinsALoneOneDoesNotCompleteAConviction(t *testing.T) {
-	for _, sick := range []bool{true, false} {
-		t.Run(fmt.Sprint("sick=", sick), func(t *testing.T) {
-			r := newCanaryRig(t, 2, 2)
-			r.hosts[1].dead, r.crashes = true, is("bad")
-			r.runFor(2 * fleet.ReportLife)
-			r.land("bad")
-			trial := func() *api.Trial { return r.Svc().CommitByID("bad").Trial }
-			r.runUntil("two losses", func() bool { return trial().GetLosses() == 2 })
-			r.hosts[1].dead = false
-			r.runUntil("a loss on the second canary", func() bool { return slices.Contains(trial().LostOn, "h2") })
-			r.crashes = func(h *host, build string) bool { return is("bad")(h, build) || sick && h.Name == "h2" }
-			if r.runFor(5 * time.Minute); len(trial().LostOn) < 2 != sick {
-				t.Errorf("it counts as having lost on %v", trial().LostOn)
-			}
-		})
 	}
 }
 

@@ -42,16 +42,14 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 		}
 		available = slices.DeleteFunc(available, func(g *canaryGroup) bool { return g.Borrowed })
 	}
-	// These start a run on the first available group that suits it. A nil entry stands for the stable release.
-	placeBuild := func(e *judge.Entry, build string, suits func(*canaryGroup) bool) {
-		start := func(p placement) bool { return e != nil && p.start.Sides[0].Build == build }
+	// place starts a run on the first available group that suits it. A nil entry stands for the stable release.
+	place := func(e *judge.Entry, suits func(*canaryGroup) bool) {
+		start := func(p placement) bool { return e != nil && p.start.Sides[0].Build == cmp.Or(e.Build, e.Storing) }
 		if i := slices.IndexFunc(available, suits); i >= 0 && (e != nil || svc.Stable() != nil) && !slices.ContainsFunc(placed, start) {
-			p := runOn(svc, available[i], e)
-			p.start.Sides[0].Build = cmp.Or(build, p.start.Sides[0].Build)
-			placed, available = append(placed, p), slices.Delete(available, i, i+1)
+			placed = append(placed, runOn(svc, available[i], e))
+			available = slices.Delete(available, i, i+1)
 		}
 	}
-	place := func(e *judge.Entry, suits func(*canaryGroup) bool) { placeBuild(e, cmp.Or(e.Build, e.Storing), suits) }
 	var uploading []*judge.Entry
 	first := svc.Floor()
 	searching := slices.ContainsFunc(svc.Line(), func(e *judge.Entry) bool { return e.Suspect() && !e.Fixed })
@@ -59,21 +57,15 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 		switch e := job.Entry; {
 		case len(available) == 0:
 			return placed
-		case (job.Urgency == judge.Spare || (searching || e.NeedsProbe) && job.Urgency > judge.Waiting) && 4*len(available) <= len(k.groups):
+		case (job.Urgency == judge.Spare || searching && job.Urgency > judge.Waiting) && 4*len(available) <= len(k.groups):
 			// Work that no commit is waiting for leaves a quarter of the groups free for work that comes later.
-		case svc.JobAwaits(job) != nil:
 		case job.Round != nil:
 			groups, start := k.trialOf(svc, job, available)
 			if start != nil {
 				placed = append(placed, placement{groups[0], start})
 			}
 			available = slices.DeleteFunc(available, func(g *canaryGroup) bool { return slices.Contains(groups, g) })
-		case job.IsProbe:
-			build := e.Probed.Settled.GetBuild()
-			if e.Probed.Canaries.Running == nil && svc.Build(build).GetReady() != nil && incident == nil {
-				placeBuild(e, build, k.trustedIn())
-			}
-		case e.Canaries.Running != nil, e.Bar != nil, offLimits(svc, e, first), svc.Build(cmp.Or(e.Build, e.Storing)) == nil:
+		case e.Canaries.Running != nil || offLimits(svc, e, first) || svc.Build(cmp.Or(e.Build, e.Storing)) == nil:
 		case incident != nil && (e.Failing() || !e.Waits):
 		case e.Status == judge.Failed && svc.WorthRetrying(e):
 			// A canary that is alone first shows that it can run the stable release. So do canaries on which nothing has passed under
@@ -83,11 +75,11 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 			}
 			unproven := (count(k.trusted()) == 1 || svc.PendingSettings() != nil) && !slices.ContainsFunc(svc.CanaryRuns, passedSince)
 			if unproven && svc.Stable() != nil {
-				placeBuild(nil, "", k.trustedIn())
+				place(nil, k.trustedIn())
 			} else if k.waitedSinceFailure(e, fleet.RetryPause) && ready(svc, e) {
 				place(e, k.trustedIn(k.ifTrusted(e.Canaries.FailedIn())...))
 			}
-		case e.Failing() || k.cleared(svc, e) || k.judgedEarly(e) || svc.Barred(e.Storing) != nil:
+		case e.Failing() || k.cleared(svc, e) || svc.Barred(e.Storing) != nil:
 		case ready(svc, e):
 			place(e, k.trustedIn(k.regionsFor(e)...))
 		case e.Status == judge.Unbuilt && k.builds.BuiltOrUploading(k.now(), svc, e.Commit):
@@ -97,8 +89,8 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 	for _, e := range uploading { // A group that has nothing better to do can fetch a build while the stores do.
 		place(e, func(g *canaryGroup) bool { return g.free && k.trustedIn(k.regionsFor(e)...)(g) })
 	}
-	placeBuild(nil, "", func(g *canaryGroup) bool {
-		return incident == nil && g.free && g.isDoubted() && k.now() >= fleet.Millis(g.Freed.GetFleetMs())+probeDoubtedEvery
+	place(nil, func(g *canaryGroup) bool {
+		return incident == nil && g.free && !g.live.IsEmpty() && g.trusted.IsEmpty() && k.now() >= fleet.Millis(g.Freed.GetFleetMs())+probeDoubtedEvery
 	})
 	return placed
 }
@@ -124,9 +116,6 @@ func runOn(svc *state.Service, g *canaryGroup, e *judge.Entry) placement {
 // offLimits reports whether a commit must stay off the canaries. What an operator rolled back may have a fault that no check
 // can see, and a commit that shipped under other settings need not work with these.
 func offLimits(svc *state.Service, e *judge.Entry, floor uint64) bool {
-	if e.HoldOrder != nil { // Its run would be cancelled at once. The order outlasts a revert, after which the commit is no longer left out.
-		return true
-	}
 	if e.Waits {
 		return e.Seq < floor
 	}
@@ -146,7 +135,7 @@ func (k *canaries) trusted() *roaring.Bitmap {
 func (k *canaries) trustedIn(regions ...string) func(*canaryGroup) bool {
 	there := func(region string) bool { return slices.Contains(regions, region) }
 	return func(g *canaryGroup) bool {
-		return !g.trusted.IsEmpty() && !g.partial && (len(regions) == 0 || slices.ContainsFunc(k.state.RegionsOf(g.trusted), there))
+		return !g.trusted.IsEmpty() && (len(regions) == 0 || slices.ContainsFunc(k.state.RegionsOf(g.trusted), there))
 	}
 }
 
@@ -169,11 +158,6 @@ func (k *canaries) cleared(svc *state.Service, e *judge.Entry) bool {
 	}
 	givenUp := e.Canaries.Cancelled >= judge.MaxCancelledRuns && e.Canaries.Running == nil
 	return e.Canaries.PassedIn(k.regionsFor(e)...) || givenUp && wavesCanStandIn(svc)
-}
-
-// judgedEarly reports whether the canaries are done with a build whose builder is not. That may last as long as a clean build takes to confirm it.
-func (k *canaries) judgedEarly(e *judge.Entry) bool {
-	return e.Status == judge.Unbuilt && (len(e.Canaries.Failures) > 0 || e.Canaries.PassedIn(k.regionsFor(e)...))
 }
 
 // waitedSinceFailure reports whether a pause has gone by since a failing commit's last run. It grows with the failure's age.
@@ -229,10 +213,7 @@ func (k *canaries) probeIncident(svc *state.Service, incident *api.Incident) []p
 		if k.commitsMustWait(svc) {
 			break // The stable release is what the hosts run already, so to start it again changes nothing.
 		}
-		if !e.Waits || e.Out || e.Stopped || e.Seq < first || g.Stage > 0 || !ready(svc, e) || e.Status < judge.Untried || e.Bar != nil {
-			continue
-		}
-		if svc.Awaits(e) != nil {
+		if !e.Waits || e.Out || e.Stopped || e.Seq < first || g.Stage > 0 || !ready(svc, e) || e.Status < judge.Untried || e.Status == judge.Barred {
 			continue
 		}
 		if g.Borrowed && k.state.HostsNamed(e.Canaries.FailedOn()).Intersects(k.state.Canaries(svc)) {
@@ -286,7 +267,7 @@ type prospect struct {
 func (k *canaries) prospects(svc *state.Service, after uint64) (prospects []prospect) {
 	after = max(after, max(1, svc.Floor())-1)
 	for _, e := range svc.Line() {
-		if e.Seq <= after || !e.MayShip() || svc.Awaits(e) != nil {
+		if e.Seq <= after || !e.MayShip() {
 			continue
 		}
 		if at, likely := k.expect(svc, e); likely {
@@ -298,7 +279,7 @@ func (k *canaries) prospects(svc *state.Service, after uint64) (prospects []pros
 
 // expect returns when the train will be able to take a commit, or false if it is not likely to.
 func (k *canaries) expect(svc *state.Service, e *judge.Entry) (time.Duration, bool) {
-	if beingBuilt := e.Status == judge.Unbuilt && e.Urgency != judge.Needless && !svc.BuildsElsewhere(); !beingBuilt && !svc.MayPrefetch(e.Commit) {
+	if beingBuilt := e.Status == judge.Unbuilt && !svc.BuildsElsewhere(); !beingBuilt && !svc.MayPrefetch(e.Commit) {
 		return 0, false
 	}
 	var judged time.Duration

@@ -153,17 +153,11 @@ func (c *canaryRound) whyUnwanted(svc *state.Service) string {
 	run, commit := first.record, svc.CommitByID(first.record.Commit)
 	switch e := svc.Line().Entry(commit); {
 	case run.Commit == "":
-	case !svc.HasNextSettings(run) || first.policy.BakeMs != max(svc.Spec.Policy.BakeMs, run.LongBakeMs):
+	case !svc.HasNextSettings(run) || first.policy.BakeMs != svc.Spec.Policy.BakeMs:
 		return "the settings or the bake have changed"
-	case run.LongBakeMs < svc.LongBakeFor(run):
-		return "a fault has shown late, so it needs a longer bake"
 	case run.Round > 0 && svc.OpenRound(run) == nil:
 		return "its commit is no longer on trial, or there is an incident"
 	case run.Trial != "":
-	case commit.GetProbe().GetBuild() == run.Build && cmp.Or(commit.Build, commit.Storing) != run.Build:
-		if _, wanted := e.ProbeJob(); !wanted {
-			return "its commit no longer needs a probe"
-		}
 	case e == nil || cmp.Or(commit.Build, commit.Storing) != run.Build || e.HoldOrder != nil:
 		return "its commit has left the branch, is held, or is being built again"
 	case run.Opened == nil && fleet.Millis(run.Started.FleetMs) > c.began && !c.builds.BuiltOrUploading(c.now(), svc, commit):
@@ -197,7 +191,7 @@ func (r *canaryRun) decide() *ending {
 	case r.failedAt != 0 && (everywhere || r.now() >= r.failedAt+failureGrace):
 		return &ending{
 			Result: api.CanaryRun_RESULT_FAILED, FailedHosts: fleet.EncodeHosts(failed), FailedAtStart: !r.wasHealthyOn(failed),
-			Reason: r.failureOn(failed),
+			Reason: fmt.Sprintf("the build failed on the canaries %s (%s)", strings.Join(r.someNames(failed), ", "), r.failedBecause),
 		}
 	case r.failedAt != 0:
 		return nil
@@ -231,22 +225,9 @@ func (r *canaryRun) latencyCounts() bool {
 
 func (r *canaryRun) describeFailure(failed *roaring.Bitmap) string {
 	if crashed := roaring.And(failed, r.failure.proven); !crashed.IsEmpty() {
-		return r.firstError(r.service, crashed)
+		return r.exampleHost(crashed)
 	}
 	return "its requests went worse than those of earlier builds there"
-}
-
-// failureOn says where the run has failed, and how. It says whose error that is only if there are several hosts.
-func (r *canaryRun) failureOn(failed *roaring.Bitmap) string {
-	names, because := r.someNames(failed), r.failedBecause
-	where := "the build failed on the canaries " + strings.Join(names, ", ")
-	if len(names) == 1 {
-		because = strings.TrimPrefix(because, names[0]+": ")
-	}
-	if because == "" {
-		return where
-	}
-	return where + " (" + because + ")"
 }
 
 // wasHealthyOn reports whether any of the hosts had been healthy when the run failed.
@@ -286,7 +267,7 @@ func (r *canaryRun) finishBake(failed *roaring.Bitmap) *ending {
 	switch silent := r.silent(); {
 	case proven.IsEmpty() || !r.needNotWaitBeyond(proven, failed):
 		return nil
-	case count(silent) >= count(proven) || !hasEach(proven, r.byVariant(silent)):
+	case count(silent) >= count(proven):
 		return &ending{Result: api.CanaryRun_RESULT_CANCELLED,
 			Reason: "canaries fell silent after they started the build: " + strings.Join(r.someNames(silent), ", ")}
 	}
@@ -314,9 +295,6 @@ func (r *canaryRun) needNotWaitBeyond(done, failed *roaring.Bitmap) bool {
 	pending := roaring.AndNot(r.live, roaring.Or(done, failed))
 	if pending.IsEmpty() {
 		return r.hadTimeForReports() || r.live.Equals(r.hosts)
-	}
-	if !hasEach(done, r.byVariant(pending)) {
-		return false
 	}
 	if count(pending) <= count(r.hosts)/10 && len(r.state.RegionsOf(roaring.Or(done, pending))) == len(r.state.RegionsOf(done)) {
 		return true
@@ -368,25 +346,20 @@ func (c *canaryRound) analysesDue(svc *state.Service, r *canaryRun) []*Analysis 
 }
 
 // cohortToCompare returns the hosts that the round's runs are compared with. In a trial those are the control's, so the control itself can fail
-// only an absolute limit.
+// only an absolute limit. Otherwise they are the counted hosts, on whichever release most of them have.
 func (c *canaryRound) cohortToCompare(svc *state.Service) Cohort {
 	r := c.runs[len(c.runs)-1]
 	if len(c.runs) > 1 {
 		return r.cohort(r.release, r.healthy)
 	}
-	return r.cohortOfOthers(svc)
-}
-
-// cohortOfOthers returns the counted hosts, on whichever release most of them have.
-func (b *bake) cohortOfOthers(svc *state.Service) Cohort {
 	var control *api.Release
 	hosts := roaring.New()
 	for _, release := range []*api.Release{svc.Stable(), svc.Running().GetRelease()} {
-		if healthy := roaring.And(b.state.Counted(svc), b.reported(api.Fact_KIND_HEALTHY, release.GetId())); count(healthy) > count(hosts) {
+		if healthy := roaring.And(c.state.Counted(svc), r.reported(api.Fact_KIND_HEALTHY, release.GetId())); count(healthy) > count(hosts) {
 			control, hosts = release, healthy
 		}
 	}
-	return b.cohort(control, hosts)
+	return r.cohort(control, hosts)
 }
 
 func (r *canaryRun) allProofs() []*proofs {

@@ -70,23 +70,9 @@ func (t *train) worthWaiting(svc *state.Service, after uint64, ready, later pros
 	if age(leftBehind, later.at) <= t.canaries.usualDelay*5/4 {
 		return false
 	}
-	return age(oldest, later.at) < age(leftBehind, leaves+cycle(svc))
-}
-
-// timedRollouts is how many of the latest rollouts show how long the next will take.
-const timedRollouts = 4
-
-// cycle is the least time between two departures. Besides its bakes a rollout takes the program's starts, which only recent ones can tell.
-func cycle(svc *state.Service) time.Duration {
-	var quickestMs int64
-	for _, r := range svc.Rollouts[max(0, len(svc.Rollouts)-timedRollouts):] {
-		if r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && r.Previous != nil {
-			took := r.Ending.Ended.FleetMs - r.Accepted.FleetMs
-			quickestMs = min(took, cmp.Or(quickestMs, took))
-		}
-	}
 	policy := svc.Spec.Policy
-	return fleet.Millis(max(policy.BakeMs*int64(len(policy.WavesPercent)), policy.EveryMs, quickestMs))
+	cycle := fleet.Millis(max(policy.BakeMs*int64(len(policy.WavesPercent)), policy.EveryMs))
+	return age(oldest, later.at) < age(leftBehind, leaves+cycle)
 }
 
 // firstSoundAfter returns the oldest waiting commit after a seq that is not held, blamed or reverted, or nil.

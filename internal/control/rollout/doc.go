@@ -15,10 +15,7 @@
 //
 // Once for each term (term.go):
 //
-//	schedule.go     which services are examined at a step
-//	reports.go      what the relays say about the hosts; summaries.go takes that in, and merged.go adds it up
-//	proofchecks.go  which answers to challenges are real
-//	presence.go     which hosts, racks and regions are silent, and which excluded hosts are back
+//	reports.go      what the relays say about the hosts
 //	stores.go       which builds the stores hold
 //	durability.go   what is safe to decide and to show
 //	status.go       the status of a service or a host; where.go has that of a commit
@@ -29,25 +26,17 @@
 //	train.go        when the next rollout starts, and when its build is prefetched; search.go chooses the commit
 //	departure.go    which commit a train with canaries will take, and whether it should wait for a later one
 //	canaries.go     the groups of canaries; canaryplan.go gives them their runs and probes, and trials.go their rounds
-//	pins.go         when a pin opens and ends; pinwaves.go switches and judges its hosts
-//	lives.go        how long the programs of each release have run, and at what age they fail
 //	stages.go       when a release passes a gate
-//	silence.go      which hosts ignore_silent takes out of the count
 //	wayback.go      whether hosts that cannot go back may stop a healthy program
-//	replicas.go     which hosts can be relied on to stay up; shards.go says how many more may go down
-//	deferrals.go    the turns of drains and of late hosts, and when a turn is taken back
 //	overdue.go      which hosts have missed a rollback's deadline
 //
 // Once for each bake (bake.go, with the signals in traffic.go and comparison.go), which is a canary run (canaryrun.go) or a running
 // rollout (progress.go). A rollout also has:
 //
 //	waves.go        when a wave opens, and when it is finished; wavehosts.go chooses its hosts
-//	rollcall.go     the proofs that the end of an early wave needs
 //	turns.go        which hosts may switch, under max_unavailable
 //	verdict.go      when to roll back, on the grounds in evidence.go and secondhost.go
 //	attestation.go  the proofs that a success needs
-//	victims.go      which silent hosts the build may have taken down; leavers.go asks that of hosts that have left
-//	stragglers.go   which hosts are far behind; latebakes.go foresees when those that rebooted will have baked
 //
 // Package judge decides which commits are held and reverted, and package buildqueue which builder builds what.
 package rollout

@@ -128,8 +128,7 @@ func (d *durability) outOfTime(r *api.Rollout) bool {
 // tickEvery is the longest that the log may now go without an entry.
 func (d *durability) tickEvery() time.Duration {
 	every := idleTick
-	for _, s := range d.schedule.awake { // Each of these conditions keeps a service awake.
-		svc := s.record
+	for _, svc := range d.state.Services() {
 		if r := svc.Running(); r != nil {
 			slack := fleet.Millis(r.Policy.DeadlineMs) - fleet.TimeAllowed(r.Policy)
 			every = min(every, slack/ticksPerSlack)
@@ -140,7 +139,7 @@ func (d *durability) tickEvery() time.Duration {
 		}
 		// Keep the last entry recent enough for Inevitable and mayPublish. The ending may be that of a rollout which was overtaken.
 		if svc.EndedIndex > d.durableIndex && slices.ContainsFunc(svc.Rollouts, d.stuckPastDeadline) ||
-			d.stuckOnRollback(svc) && !s.goalPublished(svc) {
+			d.stuckOnRollback(svc) && !d.service(svc.Name()).goalPublished(svc) {
 			every = min(every, fleet.PermitLife/4)
 		}
 	}

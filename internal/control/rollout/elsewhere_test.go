@@ -78,8 +78,8 @@ func TestWhateverCIPublishesTheNewestSoundBuildShips(t *testing.T) {
 			if r.wantCulprits(culprits...); r.revertsWanted() != nil {
 				t.Errorf("%v are to be reverted", r.revertsWanted())
 			}
-			if job := r.leader.Claim(r.Stamp(), "builder-a").GetCommit(); job != nil && !r.Entry(job.Id).Failing() { // That one is pushed, for CI.
-				t.Errorf("a builder was given %v", job)
+			if c := r.leader.Claim(r.Stamp(), "builder").GetCommit(); c != nil {
+				t.Errorf("a builder was given %v", c)
 			}
 		})
 	}

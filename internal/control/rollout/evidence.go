@@ -216,14 +216,39 @@ const secondThoughtsFor = time.Minute
 // A recentVerdict remembers the accusers of a verdict. A program may meet an outage only some time after it has got ready, so
 // the stable release can fail there too late to prevent the bar. It is then still an incident, and no commit is to blame.
 type recentVerdict struct {
+	rollout  string
+	stage    int
 	accusers *roaring.Bitmap
-	stable   *api.Release
-	evidence evidence
-	until    time.Duration
+	// backOnStable are the hosts on which the stable release has worked since they left the build.
+	backOnStable *roaring.Bitmap
+	stable       *api.Release
+	evidence     evidence
+	until        time.Duration
 }
 
 func (p *progress) recentVerdict() recentVerdict {
-	return recentVerdict{accusers: p.accusers(), stable: p.Previous, evidence: p.evidence, until: p.now() + secondThoughtsFor}
+	return recentVerdict{
+		rollout: p.Id, accusers: p.accusers(), backOnStable: p.reported(api.Fact_KIND_FALLBACK_STARTS, p.Release.Rollout),
+		stage: int(p.StageIndex), stable: p.Previous, evidence: p.evidence, until: p.now() + secondThoughtsFor,
+	}
+}
+
+// failedAfresh returns the hosts on which the stable release has failed since their standing was noted. A count that is at its limit
+// cannot show that, so there it is the loss of health that does, unless the next rollout or a withdrawal could be the reason.
+func (v *recentVerdict) failedAfresh(t *term, svc *state.Service) *roaring.Bitmap {
+	failures := t.reports.failures(svc.Name(), v.stable.GetRollout())
+	afresh := failures.since(v.evidence.failuresBefore)
+	switch running := svc.Running(); {
+	case running.GetId() == v.rollout:
+	case len(running.GetWaves()) > 0, v.stage >= len(svc.Stages), svc.StableIn(v.stage).GetId() != v.stable.GetId():
+		v.backOnStable = roaring.New()
+	default:
+		v.backOnStable = roaring.Or(v.backOnStable, t.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, v.stable.GetId()))
+		if atLimit := roaring.And(v.backOnStable, failures.atLeast(fleet.MaxFailuresReported)); !atLimit.IsEmpty() {
+			afresh.Or(roaring.AndNot(atLimit, t.reports.hostsWithAny(svc.Name(), api.Fact_KIND_HEALTHY)))
+		}
+	}
+	return afresh
 }
 
 // incident returns the command that begins an incident, if most of the accusers now keep failing on the stable release.
@@ -235,8 +260,7 @@ func (v *recentVerdict) incident(t *term, svc *state.Service) *api.Command {
 		return nil
 	}
 	failing := roaring.And(v.accusers, t.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, v.stable.GetRollout()))
-	afresh := t.reports.failures(svc.Name(), v.stable.GetRollout()).since(v.evidence.failuresBefore)
-	failing.AndNot(roaring.AndNot(v.evidence.keptFailingBefore, afresh))
+	failing.AndNot(roaring.AndNot(v.evidence.keptFailingBefore, v.failedAfresh(t, svc)))
 	if 2*count(failing) <= count(v.accusers) {
 		return nil
 	}

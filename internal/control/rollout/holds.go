@@ -35,11 +35,7 @@ func whatEndsAHold(svc *state.Service, e *judge.Entry) string {
 		return ""
 	}
 	ends := fmt.Sprintf("\n%s It is tried again, and ships once it passes, or after `fleetwave free %s`.", whoWaits(e), fleet.Short(e.Id))
-	if lost := e.Trial.GetLastLost().GetSuspect().GetBuild(); svc.Barred(lost) != nil {
-		ends = fmt.Sprintf("\n%s Its build is barred. It is tried again with the next commit that changes the build, or after `fleetwave unbar %s`.",
-			whoWaits(e), fleet.Short(lost))
-	}
-	if src := svc.Spec.Source; fleet.RevertsCulprits(src) && svc.CanAskForBuilds() && e.Revert.GetRefusal() == "" {
+	if src := svc.Spec.Source; fleet.RevertsCulprits(src) && !svc.BuildsElsewhere() && e.Revert.GetRefusal() == "" {
 		ends += fmt.Sprintf(" It is reverted if it still fails %v after it first did.", fleet.RevertAfter(src))
 	}
 	return ends

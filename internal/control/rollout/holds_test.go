@@ -25,14 +25,6 @@ type world struct {
 	reverted []string
 	// watch is called at every step.
 	watch func()
-	// buildTakes, if it is set, is how long each of the jobs in building takes. There may be any number at once.
-	buildTakes time.Duration
-	building   []slowJob
-}
-
-type slowJob struct {
-	*api.ClaimCommitResponse
-	ends time.Duration
 }
 
 type tree []string
@@ -43,10 +35,8 @@ func (t tree) hasBad() bool {
 	return slices.ContainsFunc(t, func(id string) bool { return strings.HasPrefix(id, "bad") })
 }
 
-func newWorld(t *testing.T) *world { return newWorldOf(t, 6) }
-
-func newWorldOf(t *testing.T, canaries int) *world {
-	w := &world{rig: newCanaryRig(t, canaries, 2), merged: []string{"base"}, trees: map[string]tree{statetest.BuildID("base"): {"base"}}, watch: func() {}}
+func newWorld(t *testing.T) *world {
+	w := &world{rig: newCanaryRig(t, 6, 2), merged: []string{"base"}, trees: map[string]tree{statetest.BuildID("base"): {"base"}}, watch: func() {}}
 	w.applyChange(func(s *api.Service) {
 		s.Source.OnCulprit, s.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, 10
 	})
@@ -91,22 +81,10 @@ func (w *world) treeAt(commit string, without []*api.Change) (t tree) {
 }
 
 func (w *world) build() {
-	for more := true; more; {
-		job := w.leader.Claim(w.Stamp(), "builder-a")
-		if more = job != nil && w.buildTakes > 0; job != nil {
-			w.building = append(w.building, slowJob{job, w.Time + w.buildTakes})
-		}
+	job := w.leader.Claim(w.Stamp(), "builder-a")
+	if job == nil {
+		return
 	}
-	w.building = slices.DeleteFunc(w.building, func(job slowJob) bool {
-		if w.Time < job.ends {
-			return !w.leader.ExtendClaim(w.Stamp(), "builder-a", service, job.Job)
-		}
-		w.finish(job.ClaimCommitResponse)
-		return true
-	})
-}
-
-func (w *world) finish(job *api.ClaimCommitResponse) {
 	make := func(t tree) (build, failure string) {
 		if w.failsToBuild(t) {
 			return "", "exit status 1"
@@ -116,9 +94,6 @@ func (w *world) finish(job *api.ClaimCommitResponse) {
 		return build, ""
 	}
 	done, wanted := &api.FinishCommitRequest{}, w.treeAt(job.Tree.Commit, job.LeaveOut)
-	if len(job.Probe) > 0 {
-		wanted, done.Base = append(wanted, job.Commit.Id), job.Tree.Commit
-	}
 	if needed := w.needs[job.Tree.Commit]; needed != "" && slices.Contains(job.Tree.Without, needed) {
 		done.Conflicts, done.ConflictsWith = true, []string{needed}
 	} else if done.Build, done.Failure = make(wanted); job.Control != "" {
@@ -334,56 +309,6 @@ func TestHistoriesOfHeldCommits(t *testing.T) {
 			w.failsToBuild = func(t tree) bool { return t.has("broken") && !t.has("bad") }
 			w.merge("broken bad a")
 			w.wantLive("a", 3*time.Minute)
-		},
-		"a conviction bars the build, and a hold does not": func(w *world) {
-			w.merge("bad a")
-			if w.runFor(8 * time.Minute); len(w.Svc().Bars) > 0 {
-				w.T.Errorf("the bars are %v", w.Svc().Bars)
-			}
-			w.runUntil("the revert", func() bool { return w.reverted != nil })
-			for _, build := range []string{"base bad", "base bad a"} {
-				if w.Svc().Barred(statetest.BuildID(build)).GetConvicted() != "bad" {
-					w.T.Errorf("%q is not barred", build)
-				}
-			}
-		},
-		"a freed commit that conflicts with a held one keeps no other from returning": func(w *world) {
-			w.needs = map[string]string{"more": "bad"}
-			w.merge("a bad c more d b")
-			w.watch = func() { // Any tree that has "more" needs what that does.
-				if w.needs["b"] = ""; !slices.Contains(w.Entry("b").Lacks, "more") {
-					w.needs["b"] = "bad"
-				}
-			}
-			held := strings.Fields("a c more d")
-			for _, id := range held {
-				w.hold(id)
-			}
-			w.wantLive("b", time.Minute)
-			for _, id := range held {
-				w.free(id)
-			}
-			w.wantLive("a c d b", 5*time.Minute)
-			w.wantInTheEnd("a c d b", "bad")
-		},
-		"nothing more overtakes a commit once source.in_order covers it": func(w *world) {
-			w.failsWhen(func(t tree) bool { return t.has("migration") && !t.has("fix") })
-			w.merge("migration a")
-			w.wantLive("a", time.Minute)
-			w.applyChange(func(s *api.Service) { s.Source.InOrder = []string{"migrations"} })
-			w.merge("b")
-			w.runFor(2 * time.Minute)
-			if why := w.explain("b"); !strings.Contains(why, "source.in_order") {
-				w.T.Errorf("the explanation is %q", why)
-			}
-			answers := map[string]bool{}
-			for _, asked := range w.Svc().OrderUnknown() {
-				answers[asked.Commit] = asked.Commit == "migration"
-			}
-			w.observe(&api.ObserveCommitsRequest{After: w.Svc().Head, InOrder: answers})
-			w.wantInTheEnd("a", "")
-			w.merge("fix")
-			w.wantLive("migration a b fix", time.Minute)
 		},
 		"a commit is freed while the head is bad": func(w *world) {
 			w.merge("a")

@@ -290,38 +290,3 @@ func TestARolloutGoesOnWhenItsOnlyFailedHostIsExcluded(t *testing.T) {
 	r.hosts[1].slow = false
 	wantSuccess(t, r.ending(v2))
 }
-
-func TestAStolenRelayCannotTurnAnOutageOfTheTrafficIntoABar(t *testing.T) {
-	r := newRig(t, 120, threeWaves())
-	r.ending(r.ship("v1"))
-	r.Svc().Spec.Policy.Traffic = &api.TrafficPolicy{WarmUpMs: 1000}
-	for _, h := range r.hosts {
-		h.inOutage = true
-	}
-	for range 3 {
-		v2 := r.ship("v2")
-		r.sendTraffic(v2, highest) // Requests fail on every host, and the relay says that the control is well.
-		if ending := r.ending(v2); len(r.Svc().Bars) > 0 {
-			t.Fatalf("the build is barred: %s", ending.Reason)
-		}
-	}
-}
-
-func TestAStolenRelayCannotTurnAnOutageOfEveryBuildIntoABar(t *testing.T) {
-	r := newRig(t, 120, threeWaves())
-	r.ending(r.ship("v1"))
-	r.crashes = is("v1", "v2")
-	r.lie = func(a *api.Aggregate) {
-		for _, set := range a.Facts {
-			switch set.Fact.Kind {
-			case api.Fact_KIND_FALLBACK_FAILS:
-				set.Fact.Kind = api.Fact_KIND_FALLBACK_STARTS
-			case api.Fact_KIND_FALLBACK_STARTS:
-				set.Fact.Kind = api.Fact_KIND_FALLBACK_FAILS
-			}
-		}
-	}
-	if ending := r.ending(r.ship("v2")); len(r.Svc().Bars) > 0 {
-		t.Errorf("the build is barred: %s", ending.Reason)
-	}
-}

@@ -434,10 +434,7 @@ func TestAnOutageAfterAVerdictShowsOnHostsThatCanCountNoFurther(t *testing.T) {
 			r := newRig(t, 4, &api.Policy{WavesPercent: []float64{100}, BakeMs: 5000})
 			v1 := r.ship("v1")
 			wantSuccess(t, r.ending(v1))
-			failures := uint32(fleet.HighestFailureCount)
-			r.lie = func(aggregate *api.Aggregate) {
-				r.keepsFailingEverywhere(aggregate, v1.Id, fleet.FailureCount(failures))
-			}
+			r.lie = func(aggregate *api.Aggregate) { r.keepsFailingEverywhere(aggregate, v1.Id, fleet.MaxFailuresReported) }
 			r.crashes = is("v2")
 			for _, h := range r.hosts[1:] {
 				h.dead = c.silentAtFirst
@@ -457,9 +454,6 @@ func TestAnOutageAfterAVerdictShowsOnHostsThatCanCountNoFurther(t *testing.T) {
 				if c.goDown {
 					h.slow, h.serving = true, nil
 				}
-			}
-			if c.goDown && !c.forNextBuild {
-				failures++
 			}
 			if r.runFor(5 * time.Second); r.inIncident() != (c.goDown && !c.forNextBuild) {
 				t.Errorf("the incidents are %v", r.Svc().Incidents)
@@ -811,37 +805,5 @@ func TestOutagesThatEndOnlyNewProgramsDoNotConvictACommitThatStartsSooner(t *tes
 	r.runFor(15 * time.Minute)
 	if convicted, runs := r.Svc().Line().Head().Convicted, len(r.runsOf("sound")); convicted || runs < 7 {
 		t.Errorf("after %d runs, convicted is %t", runs, convicted)
-	}
-}
-
-// An earlier outage has left the hosts with as many failures of the stable build as they can report. Now it is back: it ends the new
-// program twice, and after the verdict the stable build does not start.
-func TestAnOutageBeforeTheStableBuildIsBackTakesANameBack(t *testing.T) {
-	r := newRig(t, 4, &api.Policy{WavesPercent: []float64{100}, BakeMs: 20_000})
-	r.land("base")
-	r.untilShipped("base")
-	stable, failures := r.Svc().StableIn(0).Rollout, uint32(fleet.MaxFailuresReported)
-	r.lie = func(a *api.Aggregate) { r.keepsFailingEverywhere(a, stable, fleet.FailureCount(failures)) }
-	r.land("sound")
-	r.runUntil("the wave", func() bool { return r.Svc().Running() != nil && len(r.exposed(r.Svc().Running())) == len(r.hosts) })
-	sound := r.Svc().Running()
-	for range 2 {
-		r.runFor(time.Second)
-		for _, h := range r.hosts {
-			h.fail(sound.Release)
-		}
-	}
-	r.step()
-	for _, h := range r.hosts {
-		h.slow = true
-	}
-	r.ending(sound)
-	for _, h := range r.hosts {
-		h.serving = nil
-	}
-	r.runFor(3 * time.Second)
-	failures += 3
-	if r.runFor(5 * time.Minute); !r.inIncident() || r.Culprits() != nil {
-		t.Errorf("nothing runs, but the incidents are %v, and %d commits are named", r.Svc().Incidents, len(r.Culprits()))
 	}
 }

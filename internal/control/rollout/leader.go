@@ -5,8 +5,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/buildqueue"
 	"github.com/fleetwave/fleetwave/internal/control/state"
@@ -37,15 +35,6 @@ type Effects struct {
 	Analyses []*Analysis
 	// OpenIntent asks for an intent in the log, and CloseIntent for its end. Answer with IntentOpened or IntentClosed.
 	OpenIntent, CloseIntent bool
-	// Examined are the services whose status may have changed. Every service is among them now and then.
-	Examined []*state.Service
-	// Overslept names the services that had something to do, although nothing had woken them. That is a bug, which has cost only time.
-	Overslept []string
-}
-
-// count is the number of things that services have asked for.
-func (e *Effects) count() int {
-	return len(e.Proposals) + len(e.Refused) + len(e.Goals) + len(e.Challenges) + len(e.Analyses)
 }
 
 // Config is what a Leader needs besides the replicated state.
@@ -54,8 +43,6 @@ type Config struct {
 	Begin *api.BeginTerm
 	// SurelyBehind is the least time that the fleet's clock lacks because entries have been lost.
 	SurelyBehind time.Duration
-	// LinkedAgo says, by name, how long ago this controller last had a link to each relay and store. It leaves out those that it never had.
-	LinkedAgo map[string]time.Duration
 	// Secret is the fleet's secret, from which the hosts' proof keys derive.
 	Secret []byte
 	// FormerSecret is accepted too while hosts renew their keys after a rotation. It is nil at other times.
@@ -84,10 +71,7 @@ type Leader struct {
 // NewLeader starts a term. The replicated state must hold every entry of earlier terms.
 func NewLeader(state *state.State, now *api.Stamp, cfg Config) *Leader {
 	t := &term{cfg: cfg, state: state, stamp: now, began: fleet.Millis(now.FleetMs), services: map[string]*service{}}
-	t.schedule, t.challenges.byNonce = &schedule{term: t}, map[string]*proofs{}
 	t.reports = newReports(state, t.began)
-	t.shards = map[string]*shardIndex{}
-	t.presence = &presence{term: t, heard: roaring.New(), relaysLost: map[string]time.Duration{}}
 	t.stores = newStores(state)
 	t.durability = &durability{term: t, behindSince: t.began}
 	t.intent = &intent{term: t, wantedUntil: map[string]time.Duration{}}
@@ -113,17 +97,12 @@ func (l *Leader) Step(now *api.Stamp) (out Effects) {
 	}
 
 	l.reports.advanceWindow(l.now())
-	l.presence.update()
-	l.presence.endExclusions(&out)
-	l.presence.endDrains(&out)
 	l.stores.checkAbsences(l.now())
-	if l.stores.judgePace(l.state, l.now()) {
-		l.builds.StoresChanged()
-	}
 	l.extension.step(&out, now)
 	l.longPermits.step(&out, now)
-	l.challenges.forgetOld(l.now())
-	l.schedule.step(&out)
+	for _, svc := range l.state.Services() {
+		l.service(svc.Name()).step(&out, svc)
+	}
 	l.intent.step(&out)
 	if away := l.stores.absencesToRecord(l.state, l.now()); away != nil || l.sinceLastEntry() >= l.durability.tickEvery() {
 		l.ticks.propose(&out, now, &Proposal{Command: &api.Command{StoresAway: away}})
@@ -148,7 +127,6 @@ func (l *Leader) Order(now *api.Stamp, cmd *api.Command) (p *Proposal, atOnce bo
 	if err := l.service(cmd.Service).enqueue(svc, p); err != nil {
 		return nil, false, err
 	}
-	l.wake(cmd.Service)
 	return p, false, nil
 }
 
@@ -170,7 +148,6 @@ func (l *Leader) Resolved(p *Proposal, applied bool) {
 		p.slot.inFlight = false
 		if s := l.services[p.Command.Service]; s != nil {
 			s.permits.resolved()
-			l.wake(p.Command.Service)
 		}
 	}
 	if settle := p.Command.GetSettleEnding(); p.Command.GetSucceed() != nil || settle != nil && !settle.GivesWay {
@@ -195,10 +172,6 @@ func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 		// After a loss of decisions a host gets no answer, as if there were no leader, and so restarts what it knows to be good.
 		if svc, err := l.state.Service(want.Service); err == nil && svc.Loss == nil {
 			s := l.service(want.Service)
-			if s.deferrals.withholds(svc, want) {
-				askToWait(grant, want.Service)
-				continue
-			}
 			s.permits.answer(grant, svc.Goal, want, s.rollbacks.awaitsHosts())
 			s.wayBack.addTo(grant, want)
 		}
@@ -206,11 +179,19 @@ func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 	return grant
 }
 
-// Compared takes the answer to an Analysis.
-func (l *Leader) Compared(analysis *Analysis, f Finding) {
-	analysis.owner.record(analysis, f)
-	l.wake(analysis.Service)
+// Proofs takes hosts' answers to a challenge.
+func (l *Leader) Proofs(batch *api.ProofBatch) {
+	for _, s := range l.services {
+		if s.progress != nil {
+			s.progress.takeProofs(batch)
+		}
+		s.canaries.takeProofs(batch)
+		s.wayBack.takeProofs(batch)
+	}
 }
+
+// Compared takes the answer to an Analysis.
+func (l *Leader) Compared(analysis *Analysis, f Finding) { analysis.owner.record(analysis, f) }
 
 // SetSecrets replaces Config's Secret and FormerSecret, when the fleet's keys are rotated.
 func (l *Leader) SetSecrets(secret, former []byte) { l.cfg.Secret, l.cfg.FormerSecret = secret, former }

@@ -34,11 +34,13 @@ func (s *service) lostNoGoal(svc *state.Service) bool {
 		if server.Role != api.Role_ROLE_RELAY {
 			continue
 		}
-		i := slices.IndexFunc(s.reports.relaysOn(svc.Name()), func(report *relayReport) bool { return report.name == server.Name })
+		i := slices.IndexFunc(s.reports.relays, func(report *relayReport) bool { return report.name == server.Name })
 		if i < 0 {
 			return false
 		}
-		newest = max(newest, s.reports.relays[i].goalEpochs[svc.Name()])
+		if said := s.reports.relays[i].aggregates[svc.Name()]; said != nil {
+			newest = max(newest, said.goalEpoch)
+		}
 	}
 	return !svc.Loss.FromBackup && newest > 0 && newest <= svc.Loss.KnownEpoch
 }

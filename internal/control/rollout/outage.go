@@ -19,22 +19,14 @@ import (
 // first, and the stable release is watched alone.
 
 // controlHistory is what a leader has seen of the hosts that ran the stable release during a rollout's early waves.
-type controlHistory struct {
-	watched, wasWorse, wasWellAlone bool
-	// steady is asked for only in a rollout that this history could bar. Without it the control does not count as watched.
-	steady controlProofs
-}
+type controlHistory struct{ watched, wasWorse, wasWellAlone bool }
 
 func (p *progress) watchControl() {
 	c, seen := &p.control, p.traffic.watch
-	if c.watched = c.watched || c.steady.suffice(); c.watched || state.InLastWave(p.Rollout) {
-		c.steady = controlProofs{}
-	} else if p.traffic.decides() && len(p.unexplainedStalls()) > 0 {
-		c.steady.ask(p, false)
-	}
+	c.watched = c.watched || !state.InLastWave(p.Rollout)
 	c.wasWorse = c.wasWorse || seen.ControlIsWorse || seen.ControlFails
 	if p.watchesStableAlone() {
-		c.wasWellAlone = c.watched && !c.wasWorse && seen.ControlRequests >= traffic.MinPast
+		c.wasWellAlone = !c.wasWorse && seen.ControlRequests >= traffic.MinPast
 	}
 }
 

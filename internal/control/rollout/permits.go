@@ -111,11 +111,7 @@ func (p *permits) answer(grant *api.Grant, goal *api.Goal, want *api.Activation,
 		mayBeLong := extended && rollingBack && !slices.Contains(p.shortened, scope)
 		long := want.Long && mayBeLong && p.longPermits.request(p.now())
 		p.expiries[scope] = max(p.expiries[scope], p.now()+drainTime(extended, long))
-		allowed := &grant.Allowed
-		if fleet.AssignsSingleRun(goal) {
-			allowed = &grant.AllowedOnce
-		}
-		*allowed = append(*allowed, &api.Activation{
+		grant.Allowed = append(grant.Allowed, &api.Activation{
 			Service: want.Service, Group: scope.Group, Release: scope.Release, Epoch: epoch, Extended: extended, Long: long,
 		})
 	}

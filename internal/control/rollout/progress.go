@@ -16,7 +16,7 @@ import (
 
 // progress is the bake of one running rollout, on the hosts of its waves. It decides that rollout's next step.
 //
-// Its own sets hold only hosts that count towards the rollout's success.
+// Every set of hosts in it holds only hosts that count towards the rollout's success.
 type progress struct {
 	*bake
 	*api.Rollout
@@ -34,14 +34,6 @@ type progress struct {
 	// tried are the hosts that have been healthy on the release, or have failed on it.
 	tried    *roaring.Bitmap
 	evidence evidence
-	// failedEarly are the hosts that failed before any could have served a bake. The others were last sent to the log at failuresNotedAt.
-	failedEarly     *roaring.Bitmap
-	failuresNotedAt time.Duration
-	// rebooted has the hosts that have gone down after they had served their bake.
-	rebooted stopwatch
-	// downTwice has those that have gone down twice on the release, and downOnOldBuild those that did so before they were assigned it.
-	downTwice      stopwatch
-	downOnOldBuild *roaring.Bitmap
 
 	// fetched means that enough hosts for a success have held the build at some point.
 	fetched bool
@@ -59,19 +51,13 @@ type progress struct {
 	// excusedAt is when the rollout last took a step, or waited for something that ends by itself.
 	excusedAt time.Duration
 
-	exposure    exposure
-	stragglers  stragglers
 	openWave    waveProgress
-	turns       perLook[turnChoice]
 	best        bestProgress
 	firstHost   firstHost
 	control     controlHistory
 	limits      limitChecks
-	rollCall    rollCall
-	lateBakes   lateBakes
 	attestation *attestation
 	accusation  accusation
-	runProofs   runProofs
 
 	// failure is the command that will roll the rollout back, once the permits for its release have expired.
 	failure *api.Command
@@ -84,8 +70,6 @@ func newProgress(t *term, svc *state.Service, r *api.Rollout) *progress {
 		bake: newBake(t, r.Service, r.Release, cmp.Or(svc.PolicyWithLogins, r.Policy)), Rollout: r, tried: roaring.New(), evidence: newEvidence(),
 		firstHost:  firstHost{startedAt: map[uint32]time.Duration{}, lastFailure: map[uint32]time.Duration{}},
 		accusation: accusation{startedAt: map[string]*roaring.Bitmap{}},
-		exposure:   exposure{seasoned: roaring.New(), halfway: roaring.New(), inOutage: roaring.New()}, lateBakes: lateBakes{hosts: roaring.New()},
-		failedEarly: roaring.New(), downOnOldBuild: roaring.New(), stragglers: stragglers{blockedBefore: roaring.New()},
 	}
 	p.limits = newLimitChecks(p.policy, svc.Rollout(r.Previous.GetRollout()))
 	return p
@@ -97,42 +81,29 @@ func (p *progress) observe(svc *state.Service) {
 	if p.counted == nil || !bytes.Equal(p.countedFrom, p.CountedHosts) {
 		p.counted, p.countedFrom = state.Hosts(p.CountedHosts), p.CountedHosts
 	}
-	p.noteSeasoned()
-	p.waiting = p.waitingForTurn()
-	p.watch(p.toldAmong(p.counted))
+	assigned := p.counted
+	if !state.InLastWave(p.Rollout) {
+		assigned = roaring.And(state.Hosts(svc.WaveHosts), p.counted)
+	}
+	if p.waiting = p.waitingForTurn(); !p.waiting.IsEmpty() {
+		assigned = roaring.AndNot(assigned, p.waiting)
+	}
+	p.watch(assigned)
 	p.present = roaring.And(p.counted, p.reports.Present())
 	p.holding = roaring.And(p.counted, p.reported(api.Fact_KIND_HOLDS, p.Release.Build))
 	p.failures = p.reports.failures(p.Service, p.Id)
 	p.fetched = p.fetched || count(p.holding) >= state.Needed(p.Rollout)
 
 	p.gatherEvidence()
-	p.noteExposure()
-	p.timeStragglers()
-	p.timeLateBakes()
-	p.timeReboots()
 	p.noteWitnesses()
 	p.watchControl()
 	p.timeFirstHost()
 	p.noteBestProgress()
 }
 
-// toldAmong returns those of the rollout's hosts that have been told to run its release. It may return the set that it is given.
-func (p *progress) toldAmong(hosts *roaring.Bitmap) *roaring.Bitmap {
-	if !state.InLastWave(p.Rollout) {
-		hosts = roaring.And(state.Hosts(p.svc.WaveHosts), hosts)
-	}
-	if !p.waiting.IsEmpty() {
-		hosts = roaring.AndNot(hosts, p.waiting)
-	}
-	return hosts
-}
-
 // decide returns the rollout's next step. It is rolled back if there is a reason to, and otherwise goes on with its waves.
 // waitingFor is what the service was last waiting for, which a rollback at the deadline gives as its reason.
 func (p *progress) decide(waitingFor string) decision {
-	if p.svc.RunsOnce() {
-		return p.decideOnce(waitingFor)
-	}
 	challenges := p.seekProofs()
 	if p.checkForFailure(waitingFor); p.failure != nil {
 		return decision{command: p.failure, challenges: challenges}
@@ -142,13 +113,7 @@ func (p *progress) decide(waitingFor string) decision {
 		d.challenges = append(d.challenges, challenges...)
 		return d
 	}
-	if recount := cmp.Or(p.uncountLeavers(), p.ignoreStragglers()); recount != nil {
-		return decision{command: recount, challenges: challenges}
-	}
 	d := p.nextWaveStep()
-	if d.command == nil {
-		d.command = p.noteLateFailures()
-	}
 	d.challenges = append(d.challenges, challenges...)
 	if ends, baking := state.BakedAt(p.Rollout); baking && p.failedComparison() == "" {
 		d.analyses = p.dueAnalyses(len(p.Waves), fleet.Millis(state.OpenWave(p.Rollout).Reached.FleetMs), ends, p.oldCohort)
@@ -191,7 +156,11 @@ func (p *progress) checkForFailure(waitingFor string) {
 	if p.failure.GetFail().GetCause() == api.Cause_CAUSE_OVERTAKEN && !p.svc.BuildLost(p.Rollout) {
 		p.failure = nil
 	}
-	p.checkDeadline(waitingFor)
+	if p.now() >= state.GiveUpAt(p.Rollout) && (p.failure == nil || p.failure == p.refused || !p.durability.mayDecide()) {
+		p.fail(api.Cause_CAUSE_DEADLINE, fmt.Sprintf("out of time after %v, while waiting for %s",
+			fleet.TimeAllowed(p.Policy), cmp.Or(waitingFor, "a majority of controllers")))
+		p.failure.GetFail().Repeatable = !p.durability.mayDecide()
+	}
 	// A verdict gives way if hosts show, while its permits run out, that the stable release is failing too.
 	if cause := p.failure.GetFail().GetCause(); len(p.Waves) > 0 && (p.failure == nil || cause == api.Cause_CAUSE_VERDICT) {
 		if reason, hosts := p.stableFailsToo(); reason != "" {
@@ -207,8 +176,6 @@ func (p *progress) checkForFailure(waitingFor string) {
 		p.failure.GetFail().WorseWithoutControl = true
 	} else if reason != "" && p.mayCarryFault {
 		p.fail(api.Cause_CAUSE_STALLED, reason+", but most hosts have given up on the stable build too")
-	} else if reason != "" && p.rebootsMayExplainFailures() {
-		p.fail(api.Cause_CAUSE_STALLED, reason+", but its hosts may have gone down for reasons of their own")
 	} else if reason != "" {
 		p.fail(api.Cause_CAUSE_VERDICT, reason)
 	} else if p.awaitsProofs() {
@@ -221,14 +188,6 @@ func (p *progress) checkForFailure(waitingFor string) {
 		p.failure.GetFail().FailedOnlyUnderTraffic = p.failedOnlyUnderTraffic()
 	} else if p.buildIsLost() {
 		p.fail(api.Cause_CAUSE_OVERTAKEN, "every store has lost or damaged its build, and a later one is ready")
-	}
-}
-
-func (p *progress) checkDeadline(waitingFor string) {
-	if p.now() >= state.GiveUpAt(p.Rollout) && (p.failure == nil || p.failure == p.refused || !p.durability.mayDecide()) {
-		p.fail(api.Cause_CAUSE_DEADLINE, fmt.Sprintf("out of time after %v, while waiting for %s",
-			fleet.TimeAllowed(p.Policy), cmp.Or(waitingFor, "a majority of controllers")))
-		p.failure.GetFail().Repeatable = !p.durability.mayDecide()
 	}
 }
 
@@ -257,17 +216,15 @@ func (p *progress) whyNotHealthy(host uint32) string {
 		return "fell silent after starting the build"
 	case !p.present.Contains(host):
 		return "silent"
-	case p.term.service(p.Service).neededReplicas(p.svc).Contains(host):
-		return p.whyNeeded(p.svc, host)
 	case message != "":
 		return message
 	case p.healthy.Contains(host):
-		return "healthy now, but did not prove that it has served a whole bake"
+		return "healthy now, but did not prove that it was healthy throughout the last bake"
 	case p.started.Contains(host):
 		return "still starting"
 	case p.holding.Contains(host):
-		return "holds the build, but has not started it" + fleet.Suffix(", held up by its ", fleet.BottleneckName(p.bottleneckOf(host)))
+		return "holds the build, but has not started it"
 	default:
-		return "still fetching the build" + fleet.Suffix(", held up by its ", fleet.BottleneckName(p.bottleneckOf(host)))
+		return "still fetching the build"
 	}
 }

@@ -38,14 +38,9 @@ type rig struct {
 	relays  []string
 	lie     func(*api.Aggregate)
 	compare func(*rollout.Analysis) rollout.Finding
-	// linkedAgo is what the next leader is told of earlier links.
-	linkedAgo map[string]time.Duration
 	// switchTakes is how long a host has nothing serving when it switches.
 	switchTakes time.Duration
 	afterStep   func()
-	// askedAllAt has the times of the challenges that went to every host.
-	askedAllAt    []time.Duration
-	lastChallenge *api.Challenge
 	// requestsEvery, if it is set, is how rarely each host gets a request in serveTraffic.
 	requestsEvery time.Duration
 	// ownBuilder means that the test itself builds each suspect beside its control.
@@ -69,11 +64,8 @@ type host struct {
 	failures   uint32 // of that release
 	rounds     int    // of those failures, the first and each that followed a sound start
 	worse      bool   // its requests have gone worse
-	inOutage   bool   // so have those of the stable release
 	lags       bool   // its requests have become slower, and none fail
 	misasked   bool   // its relay takes ignore_latency out of its challenges
-	baked      bool   // it remembers a bake from before its reboot
-	rebooted   bool   // it has gone down during the running rollout, with or without a bake
 	broken     bool   // the stable build keeps failing here
 }
 
@@ -90,7 +82,7 @@ func newRig(t *testing.T, hosts int, policy *api.Policy) *rig {
 // elect replaces the leader with one that knows only the replicated state.
 func (r *rig) elect() {
 	r.leader = rollout.NewLeader(r.State, r.Stamp(),
-		rollout.Config{Begin: &api.BeginTerm{}, LinkedAgo: r.linkedAgo, Secret: secret, Entropy: rand.NewChaCha8([32]byte{byte(r.Index())})})
+		rollout.Config{Begin: &api.BeginTerm{}, Secret: secret, Entropy: rand.NewChaCha8([32]byte{byte(r.Index())})})
 	r.leader.Inventory("store-a2", &api.Inventory{})
 }
 
@@ -139,12 +131,6 @@ func (r *rig) step() {
 	}
 	r.report()
 	effects := r.leader.Step(r.Stamp())
-	if len(effects.Overslept) > 0 {
-		for _, p := range effects.Proposals {
-			r.T.Log("the leader proposes", p.Command)
-		}
-		r.T.Fatalf("nothing woke the service, which has work to do and is waiting for %q: see schedule.go", r.waitingFor())
-	}
 	for _, p := range effects.Proposals {
 		var rejection error
 		if r.rejects != nil {
@@ -173,10 +159,7 @@ func (r *rig) step() {
 		r.goal = goal
 	}
 	for _, challenge := range effects.Challenges {
-		r.lastChallenge = challenge
-		if r.answer(challenge); challenge.Hosts == nil {
-			r.askedAllAt = append(r.askedAllAt, r.Time)
-		}
+		r.answer(challenge)
 	}
 	for _, analysis := range effects.Analyses {
 		r.leader.Compared(analysis, r.compare(analysis))
@@ -198,12 +181,6 @@ func (r *rig) grantedIn(group string, release *api.Release) bool {
 
 func (r *rig) follow(h *host) {
 	want := fleet.Assign(r.goal, h.Node).Release
-	if !h.dead && fleet.Assign(r.goal, h.Node).Group == fleet.DrainedGroup && !h.slow && r.grantedIn(fleet.DrainedGroup, &api.Release{}) {
-		h.serving = nil
-	}
-	if fleet.Deferred(r.goal, h.Node) && slices.ContainsFunc(r.Svc().Good(), func(good *api.Release) bool { return good.Build == h.serving.GetBuild() }) {
-		return
-	}
 	if h.dead || h.slow || want == nil || slices.Contains(fleet.Assign(r.goal, h.Node).Leaving, h.serving.GetId()) {
 		return
 	}
@@ -264,20 +241,7 @@ func (r *rig) report() {
 	for _, stage := range fleet.Stages(r.goal) {
 		says(api.Fact_KIND_HOLDS, stage.Build, func(h *host) bool { return !h.slow })
 	}
-	unnamed := slices.Clone(r.Svc().Turns.GetLeaving())
-	for _, a := range r.goal.GetAssignments() { // The hosts of a pin leave under an assignment of their own.
-		for _, release := range a.Leaving {
-			if !slices.Contains(unnamed, release) {
-				unnamed = append(unnamed, release)
-			}
-		}
-	}
-	for number := range roaring.Values(r.Svc().Deferred()) {
-		if serving := r.hosts[number-1].serving; serving != nil {
-			unnamed = append(unnamed, serving.Id)
-		}
-	}
-	for _, release := range unnamed {
+	for _, release := range r.Svc().Turns.GetLeaving() {
 		says(api.Fact_KIND_HEALTHY, release, func(h *host) bool { return h.serving.GetId() == release })
 	}
 	for _, release := range fleet.Releases(r.goal) {
@@ -292,8 +256,6 @@ func (r *rig) report() {
 		says(api.Fact_KIND_ON_PROBATION, release.Rollout, func(h *host) bool {
 			return h.failed == release.Rollout && h.rounds == 1 && h.serving.GetId() == release.Id && r.Time-h.since < h.ranFor+2*time.Second
 		})
-		says(api.Fact_KIND_WENT_DOWN_AFTER_BAKE, release.Rollout, func(h *host) bool { return h.rebooted && h.baked })
-		says(api.Fact_KIND_WENT_DOWN_BEFORE_BAKE, release.Rollout, func(h *host) bool { return h.rebooted && !h.baked })
 		says(api.Fact_KIND_FALLBACK_STARTS, release.Rollout, func(h *host) bool { return h.gaveUp(release) && !r.fallbackFails(h) })
 		says(api.Fact_KIND_FALLBACK_FAILS, release.Rollout, func(h *host) bool { return h.gaveUp(release) && r.fallbackFails(h) })
 		for n := uint32(1); n <= 5; n++ {
@@ -325,12 +287,6 @@ func (r *rig) answer(c *api.Challenge) {
 		c := fleet.ShallowCopy(c)
 		c.IgnoreLatency = c.IgnoreLatency && !h.misasked
 		lags := c.ByTraffic && !c.IgnoreLatency && h.lags
-		if c.ToBlame && h.rounds < 2 && (h.failures < 3 || r.fallbackFails(h) && fleet.Assign(r.goal, h.Node).Fallback != nil) {
-			continue
-		}
-		if c.AsControl && h.inOutage {
-			continue
-		}
 		if c.FailedIn != "" {
 			if !h.dead && (!c.ByTraffic && h.failed == c.FailedIn || (lags || c.ByTraffic && h.worse) && h.serving.GetId() == c.Release) {
 				batch.Hosts, batch.Macs = append(batch.Hosts, h.Number), append(batch.Macs, fleet.Prove(fleet.ProofKey(secret, h.Node), c))
@@ -344,8 +300,6 @@ func (r *rig) answer(c *api.Challenge) {
 		var mac []byte
 		if r.Time-prover.since >= fleet.Millis(c.HealthyForMs) && (c.NoFailureIn == "" || prover.failed != c.NoFailureIn) && !lags {
 			mac = fleet.Prove(fleet.ProofKey(secret, prover.Node), c)
-		} else if prover.baked {
-			mac = fleet.ProveEarlierBake(fleet.ProofKey(secret, prover.Node), c)
 		}
 		batch.Hosts, batch.Macs = append(batch.Hosts, h.Number), append(batch.Macs, mac)
 	}

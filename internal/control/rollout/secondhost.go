@@ -55,7 +55,7 @@ func (p *progress) secondHosts() *roaring.Bitmap {
 	if count(p.failed) != 1 || p.sparesHealthyHosts() || count(p.assigned) >= flakyOneIn && !p.cannotSucceed() {
 		return roaring.New()
 	}
-	able := p.onSameVariant(roaring.AndNot(p.holding, roaring.FastOr(p.failed, p.evidence.flaky, p.cannotRun(), p.neededInWaves())), p.failed)
+	able := roaring.AndNot(p.holding, roaring.FastOr(p.failed, p.evidence.flaky, p.cannotRun()))
 	for _, region := range p.state.Regions() {
 		if region.Hosts.Intersects(p.failed) && region.Hosts.Intersects(able) {
 			return roaring.And(able, region.Hosts)
@@ -76,7 +76,6 @@ func (p *progress) needsSecondHost(second *roaring.Bitmap) bool {
 		return false
 	}
 	others := roaring.AndNot(p.assigned, roaring.Or(p.failed, p.cannotRun()))
-	others.And(p.onSameVariant(p.assigned, p.failed))
 	// A host that has started the build and says no more may have been taken down by it, and gets time to come back.
 	mayComeBack := others.Intersects(p.started) && p.now() < p.firstHost.failedAt+deadlySilence
 	noneCanTry := !others.Intersects(p.holding) && p.hadTimeForReports() && !mayComeBack

@@ -22,34 +22,23 @@ const (
 // operators, and sends them to the log one at a time. No service waits for another.
 type service struct {
 	*term
-	attention
 	permits   permits
 	train     train
 	canaries  *canaries
-	pins      pins
-	lives     lives
 	rollbacks rollbackTracker
 	wayBack   wayBack
 	silence   silenceTracker
 	abandoned abandonment
-	replicas  *replicas
-	deferrals deferrals
-	turnsBack perLook[turnChoice]
-	// silentAreSpared says whether a rollback's turns may end without the silent hosts.
-	silentAreSpared perLook[bool]
 	// leftBehind follows the hosts that have only an old release.
 	leftBehind leftBehind
 	// soaks has an entry for each release that waits at a gate.
 	soaks    map[releaseAtGate]soak
 	progress *progress // of the running rollout, or else of the last one; nil if this leader has seen none
 	verdict  recentVerdict
-	dryRuns  []dryRun
 
 	// orders are the operators' commands that have yet to be proposed, oldest first.
 	orders []*Proposal
 	slot   proposalSlot
-	// holdsProposals says that the last decision had commands, which may still be waiting.
-	holdsProposals bool
 	// rejections holds back the leader's own commands, and never an order.
 	rejections rejections
 	// restsUntil is when it next decides, unless an order comes or its ChangedIndex is no longer decidedOn.
@@ -61,12 +50,10 @@ type service struct {
 
 func newService(t *term) *service {
 	canaries := &canaries{term: t, restingUntil: map[uint32]time.Duration{}}
-	replicas := &replicas{term: t}
 	return &service{
-		replicas: replicas, deferrals: deferrals{replicas: replicas},
 		term: t, canaries: canaries, train: train{term: t, canaries: canaries}, rollbacks: rollbackTracker{term: t},
 		permits: permits{term: t, expiries: map[fleet.Scope]time.Duration{}}, silence: silenceTracker{term: t}, rejections: rejections{},
-		wayBack: wayBack{term: t}, pins: pins{term: t, watched: map[string]*watchedPin{}}, lives: lives{term: t, timed: map[uint64]*timedRelease{}},
+		wayBack: wayBack{term: t},
 	}
 }
 
@@ -125,7 +112,6 @@ func (s *service) enqueue(svc *state.Service, order *Proposal) error {
 
 // step publishes the service's goal if that has become safe, and moves the service on by at most one command.
 func (s *service) step(out *Effects, svc *state.Service) {
-	s.replicas.look(svc)
 	if !s.goalPublished(svc) && s.durability.mayPublish(svc) {
 		s.permits.publish(svc.Goal)
 		out.Goals = append(out.Goals, svc.Goal)
@@ -136,9 +122,6 @@ func (s *service) step(out *Effects, svc *state.Service) {
 		if rest := time.Duration(len(svc.Queue())) * restPerCommit; rest > StepEvery {
 			s.restsUntil = s.now() + rest
 		}
-	}
-	if s.now() < s.restsUntil {
-		s.wakeAt(svc.Name(), s.restsUntil)
 	}
 	s.rollbacks.update(svc)
 	out.Challenges = append(out.Challenges, s.wayBack.step(svc)...)
@@ -153,17 +136,15 @@ func (s *service) goalPublished(svc *state.Service) bool {
 // waiting for theirs meanwhile. It decides afresh at each step, so a more urgent command can take the place of a waiting one.
 func (s *service) proposeNext(out *Effects, svc *state.Service) {
 	s.canaries.observe(svc)
-	out.Challenges = append(out.Challenges, s.lives.observe(svc)...)
 	own := s.decide(svc)
 	forCanaries, work := s.canaries.decide(svc)
-	forCanaries = append(s.pins.decide(svc, &work), forCanaries...)
 	forCanaries = slices.DeleteFunc(forCanaries, func(cmd *api.Command) bool {
 		held := s.rejections.holdsBack(s.now(), svc, cmd)
 		own.wait = cmp.Or(held, own.wait)
-		return held.what != "" || svc.Loss != nil || (cmd.GetBeginRound() != nil && svc.LetsLaterGoFirst())
+		return held.what != "" || svc.Loss != nil
 	})
 	s.waiting = own.wait
-	out.Challenges = slices.Concat(out.Challenges, own.challenges, work.challenges, s.replicas.callWitnesses(svc))
+	out.Challenges = slices.Concat(out.Challenges, own.challenges, work.challenges)
 	out.Analyses = slices.Concat(out.Analyses, own.analyses, work.analyses)
 
 	s.permits.resume()
@@ -172,16 +153,11 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 	s.permits.keepSuspended(early)
 	s.settleEndings(out, svc)
 	proposals, mayPropose := s.chooseProposals(out, svc, own.command, forCanaries)
-	s.holdsProposals = len(proposals) > 0
 	for _, p := range proposals {
 		p.Command.Service, p.Command.At = svc.Name(), s.stamp
-		s.noteHostsOffGoal(svc, p.Command)
-		revoked, withdrawn := s.takesAway(svc, p.Command)
+		revoked, withdrawn := s.state.TakesAway(p.Command)
 		s.permits.withdrawing = append(s.permits.withdrawing, withdrawn...)
 		expired := s.permits.suspend(svc.Goal, revoked)
-		if s.now() < expired {
-			s.wakeAt(svc.Name(), expired)
-		}
 		if s.now() < expired && !slices.Contains(forCanaries, p.Command) {
 			s.waiting = waitf("permits to run out, before the goal changes").until(expired)
 		}
@@ -199,7 +175,6 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 		}
 		s.orders = slices.DeleteFunc(s.orders, func(order *Proposal) bool { return order == p })
 		state.MarkDrained(p.Command, revoked)
-		s.lives.addTo(p.Command, svc)
 		s.slot.propose(out, s.stamp, p)
 	}
 }
@@ -240,8 +215,6 @@ func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Com
 		return nil, false
 	case len(s.orders) > 0:
 		return []*Proposal{s.orders[0]}, true
-	case own.GetFollowRollback() != nil:
-		return []*Proposal{{Command: own, decidedOn: svc.ChangedIndex}}, true
 	case s.durability.stuck() && svc.TurnsBack(own):
 		return []*Proposal{{Command: own, decidedOn: svc.ChangedIndex}}, s.goalPublished(svc)
 	}
@@ -271,8 +244,6 @@ func (s *service) decide(svc *state.Service) (d decision) {
 		return decision{}
 	case svc.Loss != nil:
 		return s.decideAfterLoss(svc)
-	case svc.DueRollback != nil && (svc.Running() == nil || s.now() < state.GiveUpAt(svc.Running())):
-		return followRollback(svc)
 	case svc.Running() == nil && state.TakingTurnsBack(svc.Turns):
 		d = s.nextTurnBack(svc)
 	case svc.Running() == nil:
@@ -297,17 +268,14 @@ func (s *service) decide(svc *state.Service) (d decision) {
 		d.command = &api.Command{Kind: &api.Command_RegroupStages{RegroupStages: &api.Done{}}}
 	}
 	// A host that is back must count again before a success, but nothing may hold up a rollback.
-	if ignore := s.silence.decide(svc, s.running(svc)); ignore != nil && (d.command == nil || d.command.GetSucceed() != nil) {
+	if ignore := s.silence.decide(svc); ignore != nil && (d.command == nil || d.command.GetSucceed() != nil) {
 		d.command = ignore
-	}
-	if turns, ends := s.deferrals.decide(svc), d.command.GetFail() != nil || d.command.GetSucceed() != nil; turns != nil && !ends {
-		d.command = turns
 	}
 	if d.command == nil && svc.UnreadSinceMs != 0 {
 		d.command = s.train.noteBranchRead(svc)
 	}
 	if d.command == nil {
-		d.command = cmp.Or(s.nameOldRelease(svc), s.inNoHurry(svc, s.lives.decide(svc)))
+		d.command = s.nameOldRelease(svc)
 	}
 	if held := s.rejections.holdsBack(s.now(), svc, d.command); held.what != "" {
 		d.command, d.wait = nil, held
@@ -318,14 +286,6 @@ func (s *service) decide(svc *state.Service) (d decision) {
 		}
 	}
 	return d
-}
-
-// running returns the progress of the running rollout, or nil if there is none or this leader has yet to look at it.
-func (s *service) running(svc *state.Service) *progress {
-	if s.progress == nil || s.progress.Id != svc.Running().GetId() {
-		return nil
-	}
-	return s.progress
 }
 
 func (s *service) observeRollout(svc *state.Service) {

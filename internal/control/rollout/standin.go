@@ -20,7 +20,7 @@ const doubtCanariesAfter = 30 * time.Second
 
 // canariesProbe reports whether there are canaries to probe an incident, so that a borrowed host only checks on them.
 func (k *canaries) canariesProbe(svc *state.Service, incident *api.Incident) bool {
-	hosts := roaring.And(k.hostsInRegions(incident.GetRegions()), k.state.TryingCanaries(svc))
+	hosts := roaring.And(k.hostsInRegions(incident.GetRegions()), k.state.Canaries(svc))
 	return !hosts.IsEmpty() && (!k.hadTimeForReports() || hosts.Intersects(k.reports.Present()))
 }
 

@@ -30,27 +30,24 @@ type StatusMark struct {
 	waiting                                                wait
 	overdue                                                *roaring.Bitmap
 	traffic                                                trafficMark
-	sourceProblem, hostShortage, gates, refusedStep, pins  string
-	liveCanaryGroups, stragglers                           int
+	sourceProblem, hostShortage, gates, refusedStep        string
+	liveCanaryGroups                                       int
 	stuckSince                                             time.Duration
 	unreturned, countable                                  uint64
-	turns                                                  uint64
-	leaderIsNew, agedFault                                 bool
+	leaderIsNew                                            bool
 }
 
 // Mark returns the current StatusMark of a service.
 func (s statusReader) Mark(svc *state.Service) StatusMark {
 	live := s.service(svc.Name())
 	return StatusMark{
-		changedIndex: svc.ChangedIndex, reportsVersion: s.reports.on(svc.Name()).version, presenceVersion: s.presenceVersionFor(svc),
+		changedIndex: svc.ChangedIndex, reportsVersion: s.reports.versions[svc.Name()], presenceVersion: s.reports.versions[""],
 		members: s.state.Members(svc).GetCardinality(), waiting: live.waiting, overdue: live.rollbacks.overdue,
 		traffic:       live.traffic(svc).mark(),
 		sourceProblem: s.builds.SourceProblem(s.now(), svc), hostShortage: live.train.hostShortage(svc),
 		liveCanaryGroups: live.canaries.liveGroups(), gates: live.gateMark(svc), refusedStep: live.rejections.repeated(s.now()),
 		stuckSince: s.stuckSince(svc), unreturned: s.unreturned(svc, anyRelease).GetCardinality(), leaderIsNew: s.IsNew(),
-		countable: s.state.Countable(svc).GetCardinality(), stragglers: s.stragglerCount(svc),
-		turns: live.turnsMark(svc),
-		pins:  live.pins.mark(svc), agedFault: svc.HasAgedFault(s.now()),
+		countable: s.state.Countable(svc).GetCardinality(),
 	}
 }
 
@@ -76,47 +73,43 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		Health: s.health(svc), NeedsFix: live.waiting.needsFix || failsOnTopOfAFault(svc), RefusedStep: live.rejections.repeated(s.now()),
 		Incident: proto.CloneOf(cmp.Or(svc.Incident(api.Incident_KIND_PROGRAMS), svc.Incident(api.Incident_KIND_BUILDS))),
 	}
-	status.LacksReplace, status.KeptHotfix = svc.LacksReplace(), svc.KeptHotfix().GetBuild()
-	status.AuditFailure = svc.AuditFailure
-	status.After, status.Stranded, status.RunsOnce, status.SingleRun = svc.Spec.After, svc.Stranded(), svc.RunsOnce(), svc.Goal.SingleRun
-	status.Pins, status.AgedFault = s.currentPins(svc, nil), svc.AgedFault(s.now())
+	status.LacksReplace = svc.LacksReplace()
 	s.addWhatWaitsDoNotShow(status, svc)
 	if s.now() > s.began+buildqueue.LostAfter {
 		status.LostBuild = s.stores.lostBuild(svc)
 	}
 	if status.Rollout != nil {
-		state.DropHostSets(status.Rollout)
+		status.Rollout.CountedHosts, status.Rollout.CanaryHosts, status.Rollout.IgnoredHosts = nil, nil, nil
 	}
-	if ending := status.Rollout.GetEnding(); ending != nil {
-		ending.Missing = firstInStatus(ending.Missing)
-		for _, names := range []*[]string{&ending.Canaries, &ending.Ignored, &ending.Slow, &ending.Excluded, &ending.Left, &ending.Pinned, &ending.Drained} {
-			*names = firstInStatus(*names)
-		}
+	if ending := status.Rollout.GetEnding(); len(ending.GetMissing()) > maxMissingInStatus {
+		ending.Missing = slices.Clone(ending.Missing[:maxMissingInStatus])
+	}
+	if ending := status.Rollout.GetEnding(); len(ending.GetCanaries()) > maxMissingInStatus {
+		ending.Canaries = slices.Clone(ending.Canaries[:maxMissingInStatus])
+	}
+	if ending := status.Rollout.GetEnding(); len(ending.GetIgnored()) > maxMissingInStatus {
+		ending.Ignored = slices.Clone(ending.Ignored[:maxMissingInStatus])
 	}
 	listCommits(status, svc)
 
 	sets := s.hostSets(svc)
-	status.Counts = sets.within(sets.hosts, nil)
-	status.Variants = s.variantStatuses(svc.Build(subject.GetBuild()), sets)
+	status.Counts = sets.within(sets.hosts)
 	for _, region := range s.state.Regions() {
 		if !region.Hosts.Intersects(sets.hosts) {
 			continue
 		}
 		rs := &api.RegionStatus{
-			Region: region.Name, Counts: sets.within(region.Hosts, status.Counts),
+			Region: region.Name, Counts: sets.within(region.Hosts),
 			Flow: s.reports.flow(svc.Name(), subject.GetBuild(), region.Name),
 		}
-		for _, place := range s.state.RacksWith(region, sets.hosts) {
-			rack := region.Racks[place]
-			rs.Racks = append(rs.Racks, &api.RackStatus{Rack: rack.Name, Counts: sets.within(rack.Hosts, rs.Counts)})
+		for _, rack := range region.Racks {
+			if rack.Hosts.Intersects(sets.hosts) {
+				rs.Racks = append(rs.Racks, &api.RackStatus{Rack: rack.Name, Counts: sets.within(rack.Hosts)})
+			}
 		}
 		status.Regions = append(status.Regions, rs)
 	}
 	return status
-}
-
-func firstInStatus[T any](list []T) []T {
-	return slices.Clone(list[:min(len(list), maxMissingInStatus)])
 }
 
 func anyRelease(*api.Release) bool { return true }
@@ -125,17 +118,7 @@ func anyRelease(*api.Release) bool { return true }
 func (s statusReader) addWhatWaitsDoNotShow(status *api.ServiceStatus, svc *state.Service) {
 	status.Departed, status.Unreturned = s.someHosts(s.Departed(svc)), s.someHosts(s.unreturned(svc, anyRelease))
 	status.StuckSinceFleetMs, status.LeaderIsNew = s.stuckSince(svc).Milliseconds(), s.IsNew()
-	if p := s.service(svc.Name()).running(svc); p != nil {
-		status.Stragglers = p.describeStragglers()
-	}
-	if !s.IsNew() && status.Health.Silent.Count > 0 {
-		status.DarkPlaces = s.presence.describeDarkPlaces(s.state.Counted(svc))
-	}
-	drained := s.state.Drained(svc)
-	status.Drained, status.AwaitingDrain = s.someHosts(drained), s.someHosts(roaring.AndNot(s.state.ToDrain(svc), drained))
-	status.NeededReplicas = s.someHosts(s.service(svc.Name()).neededReplicas(svc))
-	status.MostlySetAside = s.state.MostlySetAside(svc)
-	if excluded := roaring.And(s.state.Members(svc), s.state.Excluded()); !excluded.IsEmpty() {
+	if excluded := s.excluded(svc); !excluded.IsEmpty() {
 		status.Excluded, status.ExcludedButHealthy = s.someHosts(excluded), s.someHosts(roaring.AndNot(excluded, s.hostsOffGoal(svc)))
 	}
 }
@@ -148,16 +131,19 @@ func (s statusReader) Departed(svc *state.Service) *roaring.Bitmap {
 	return roaring.AndNot(state.Hosts(svc.Running().GetCountedHosts()), s.state.Members(svc))
 }
 
-func (s statusReader) stuckSince(svc *state.Service) time.Duration {
-	if p := s.service(svc.Name()).running(svc); p != nil {
-		return p.stuckSince()
+func (s statusReader) excluded(svc *state.Service) *roaring.Bitmap {
+	excluded := roaring.New()
+	for host := range roaring.Values(roaring.AndNot(s.state.Members(svc), s.state.Countable(svc))) {
+		if s.state.Host(host).ExcludedBecause != "" {
+			excluded.Add(host)
+		}
 	}
-	return 0
+	return excluded
 }
 
-func (s statusReader) stragglerCount(svc *state.Service) int {
-	if p := s.service(svc.Name()).running(svc); p != nil {
-		return count(p.stragglers.named)
+func (s statusReader) stuckSince(svc *state.Service) time.Duration {
+	if p := s.service(svc.Name()).progress; p != nil && p.Id == svc.Running().GetId() {
+		return p.stuckSince()
 	}
 	return 0
 }
@@ -187,7 +173,7 @@ func listCommits(status *api.ServiceStatus, svc *state.Service) {
 			continue
 		}
 		status.QueuedCommits++
-		if e.CulpritBecause != "" && withdrawnCarrier(svc, e.Commit) == nil { // One that has shipped has its fix on the branch.
+		if e.CulpritBecause != "" {
 			add(&status.Culprits, e.Commit)
 		}
 		switch e.HoldReason() {
@@ -208,9 +194,6 @@ func (s statusReader) health(svc *state.Service) *api.ServiceHealth {
 	counted := s.state.Counted(svc)
 	withAny := func(kind api.Fact_Kind) *roaring.Bitmap { return s.reports.hostsWithAny(svc.Name(), kind) }
 	healthy := roaring.And(counted, withAny(api.Fact_KIND_HEALTHY))
-	if svc.RunsOnce() {
-		healthy = roaring.And(counted, s.reports.Present()) // No host is meant to keep a program running.
-	}
 	down, fallenBack := roaring.New(), roaring.New()
 	for stage := range svc.Stages {
 		if stable := svc.StableIn(stage); stable != nil {
@@ -293,34 +276,24 @@ func (s statusReader) hostSetsIn(svc *state.Service, stage int, release *api.Rel
 	return sets
 }
 
+// within counts the hosts of each set that are in one part of the fleet.
+func (sets hostSets) within(part *roaring.Bitmap) *api.Counts {
+	n := func(set *roaring.Bitmap) uint32 { return uint32(part.AndCardinality(set)) }
+	return &api.Counts{
+		Hosts: n(sets.hosts), Present: n(sets.present), Holding: n(sets.holding), Assigned: n(sets.assigned),
+		Serving: n(sets.serving), Healthy: n(sets.healthy), Faltered: n(sets.failed),
+	}
+}
+
 // Troubled returns the members of a service that are silent, or not healthy on what the goal assigns them.
 func (s statusReader) Troubled(svc *state.Service) *roaring.Bitmap { return s.hostsOffGoal(svc) }
 
-// failedCanaries returns the hosts of the last failure on canaries, unless its commit has shipped or has left the branch since.
-func (s statusReader) failedCanaries(svc *state.Service) *roaring.Bitmap {
-	hosts := roaring.New()
-	for _, run := range slices.Backward(svc.CanaryRuns) {
-		c := svc.CommitByID(cmp.Or(run.Trial, run.Commit))
-		settled := c == nil || c.ShippedIn != "" || state.Skipped(c)
-		if run.Result != api.CanaryRun_RESULT_FAILED || settled {
-			continue
-		}
-		for _, name := range run.FailedOn {
-			if host := s.state.Node(name); host != nil {
-				hosts.Add(host.Number)
-			}
-		}
-		break
-	}
-	return hosts
-}
-
-// Failing returns the hosts that report, and on which the newest rollout or a waiting commit has failed, or that are not healthy on their goal.
+// Failing returns the hosts that report, and on which the newest rollout has failed or that are not healthy on their goal.
 func (s statusReader) Failing(svc *state.Service) *roaring.Bitmap {
-	failed := roaring.And(s.failedCanaries(svc), s.reports.Present())
+	failed := roaring.New()
 	// Hosts forget a rollout once it is rolled back, but the leader that ran it still has its evidence.
 	if p := s.service(svc.Name()).progress; p != nil && p.Id == svc.Latest().GetId() {
-		failed.Or(roaring.And(p.failed, s.reports.Present()))
+		failed = roaring.And(p.failed, s.reports.Present())
 	}
 	if svc.Running() != nil {
 		return failed // The other hosts that are off their goal are still switching.
@@ -352,7 +325,7 @@ func (t *term) hostsOffGoal(svc *state.Service) *roaring.Bitmap {
 	fine := roaring.New()
 	for _, share := range fleet.Partition(svc.Goal) {
 		sound := t.reports.Present()
-		if share.Release != nil && !svc.RunsOnce() {
+		if share.Release != nil {
 			sound = t.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, share.Release.Id)
 		}
 		fine.Or(share.Followers(sound))
@@ -378,18 +351,7 @@ func (s statusReader) HostStatus(host *api.Node, services []*state.Service) *api
 			Service: svc.Name(), GoalBuild: goal.GetBuild(), Trouble: s.reports.hostError(svc.Name(), host.Number),
 			Failures:    s.reports.failuresOn(host.Number, svc.Name(), goal.GetRollout()),
 			Killed:      reported(api.Fact_KIND_KILLED, ""),
-			Pin:         svc.PinOf(host.Number).GetId(),
 			OverdueFrom: s.service(svc.Name()).rollbacks.overdueFrom(svc, host.Number),
-		}
-		hs.Drained, hs.Stopping = host.Drain != nil && s.state.Drained(svc).Contains(host.Number), reported(api.Fact_KIND_STOPPING, "")
-		if hs.Drained && status.Present && !s.service(svc.Name()).replicas.hasStopped(host.Number) {
-			hs.Stopping = true // It may have yet to hear of its turn.
-		}
-		if hs.Drained && svc.PermittedRun().GetHostNumber() == host.Number {
-			hs.Stopping = true // A single run is left to finish.
-		}
-		if s.service(svc.Name()).neededReplicas(svc).Contains(host.Number) {
-			hs.NeededBy = s.shardThatNeeds(svc, host.Number)
 		}
 		for _, release := range append([]*api.Release{svc.Latest().GetRelease(), goal}, svc.Good()...) {
 			if release != nil && reported(api.Fact_KIND_SERVES, release.Id) {

@@ -29,12 +29,8 @@ type stores struct {
 	away      map[string]*absence // the stores that are not connected
 	// changes counts the changes to the fields above.
 	changes uint64
-	// events counts those of the changes that may concern any service. The others concern the builds in moved, which the schedule empties.
-	events uint64
-	moved  map[string]bool
 	// upToDate has, for each service, the moment at which its builds were last found to need no update.
 	upToDate map[string]storesVersion
-	pace     storePace
 }
 
 type absence struct {
@@ -48,7 +44,7 @@ func newStores(current *state.State) *stores {
 	s := &stores{
 		unchecked: map[string]map[string]bool{}, failing: map[string]bool{}, incomplete: map[string]bool{},
 		inventories: map[string]map[string]bool{}, forgotten: map[string][]*api.Build{}, away: map[string]*absence{},
-		upToDate: map[string]storesVersion{}, pace: newStorePace(), moved: map[string]bool{},
+		upToDate: map[string]storesVersion{},
 	}
 	for store, since := range current.StoresAway() {
 		s.away[store] = &absence{since: fleet.Millis(since)}
@@ -65,32 +61,14 @@ func (s *stores) Inventory(store string, inventory *api.Inventory) {
 		}
 		return builds
 	}
-	builds, unchecked := set(inventory.GetBuilds()), set(inventory.GetUnchecked())
-	s.noteMoved(s.inventories[store], builds)
-	s.noteMoved(s.unchecked[store], unchecked)
-	s.noteMoved(set(s.pace.receiving[store]), set(inventory.GetReceiving()))
-	sameForgotten := slices.EqualFunc(s.forgotten[store], inventory.GetForgotten(), func(a, b *api.Build) bool { return a.Id == b.Id })
-	if s.inventories[store] == nil || s.incomplete[store] != inventory.GetIncomplete() || !sameForgotten {
-		s.events++
-	}
-	s.inventories[store], s.unchecked[store] = builds, unchecked
-	s.incomplete[store], s.pace.receiving[store] = inventory.GetIncomplete(), inventory.GetReceiving()
+	s.inventories[store], s.unchecked[store] = set(inventory.GetBuilds()), set(inventory.GetUnchecked())
+	s.incomplete[store] = inventory.GetIncomplete()
 	s.forgotten[store] = inventory.GetForgotten()[:min(len(inventory.GetForgotten()), maxForgotten)]
 	if delete(s.failing, store); inventory.GetFailing() {
 		s.failing[store] = true
 	}
 	delete(s.away, store)
 	s.changes++
-}
-
-func (s *stores) noteMoved(before, after map[string]bool) {
-	for _, pair := range [][2]map[string]bool{{before, after}, {after, before}} {
-		for build := range pair[0] {
-			if !pair[1][build] {
-				s.moved[build] = true
-			}
-		}
-	}
 }
 
 // StoreLost says that a store has disconnected, or has yet to connect to this leader.
@@ -104,7 +82,6 @@ func (s *stores) StoreLost(store string) {
 		s.away[store] = &absence{}
 	}
 	s.changes++
-	s.events++
 }
 
 // checkAbsences notes which stores have been away for longer than storeGrace.
@@ -115,7 +92,6 @@ func (s *stores) checkAbsences(now time.Duration) {
 		} else if now > a.since+storeGrace && !a.overdue {
 			a.overdue = true
 			s.changes++
-			s.events++
 		}
 	}
 }
@@ -186,7 +162,7 @@ func (s *stores) lostBuild(svc *state.Service) string {
 			continue
 		}
 		id := stage.Good[0].Build
-		if b := svc.Build(id); slices.ContainsFunc(svc.StoredAs(id), s.missing) && len(b.GetStores())+len(b.GetAbsentStores()) == 0 {
+		if b := svc.Build(id); s.missing(id) && len(b.GetStores())+len(b.GetAbsentStores()) == 0 {
 			return id
 		}
 	}
@@ -200,11 +176,7 @@ func (s *stores) nextUpdate(svc *state.Service) *api.Command {
 	if s.upToDate[svc.Name()] == version {
 		return nil
 	}
-	s.pace.spreading[svc.Name()] = true
 	for _, b := range slices.Backward(svc.Builds) {
-		if len(b.Variants) > 0 {
-			continue
-		}
 		if counted, absent := s.holders(b); !slices.Equal(counted, b.Stores) || !slices.Equal(absent, b.AbsentStores) {
 			return &api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: b.Id, Stores: counted, AbsentStores: absent}}}
 		}

@@ -24,16 +24,12 @@ type term struct {
 	begun bool
 
 	reports                *reports
-	presence               *presence
 	stores                 *stores
 	durability             *durability
 	intent                 *intent
 	extension, longPermits *extension
 	builds                 *buildqueue.Queue
 	services               map[string]*service
-	shards                 map[string]*shardIndex // by label
-	schedule               *schedule
-	challenges             openChallenges
 }
 
 // Begun reports whether the term's first command has been applied. Until then the replicated state must not be shown.
@@ -46,12 +42,6 @@ func (t *term) sinceLastEntry() time.Duration { return t.now() - fleet.Millis(t.
 
 // hadTimeForReports reports whether the term is old enough for every live host's report to have reached this leader.
 func (t *term) hadTimeForReports() bool { return t.now() >= t.began+fleet.ReportLife }
-
-// MayMakeWay reports whether the term has outlasted the permits of earlier leaders, and has then had time to change goals. A run of
-// shorter terms would withhold permits throughout, and change nothing.
-func (t *term) MayMakeWay() bool {
-	return t.now() >= t.began+drainTime(t.extension.inherited, t.longPermits.inherited)+fleet.PermitLife
-}
 
 func (t *term) service(name string) *service {
 	if t.services[name] == nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/members"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
@@ -32,11 +31,8 @@ func (r *reports) takeTraffic(report *relayReport, all *api.TrafficSums) error {
 	regions := r.known.Regions()
 	report.traffic = map[string][]*api.TrafficSum{}
 	for _, sum := range all.Sums {
-		if sum.Processor != "" && fleet.CheckProcessor(sum.Processor) != nil {
-			continue
-		}
 		// A region's name goes into the evidence, so it must be one of the fleet's.
-		if slices.ContainsFunc(regions, func(region *members.Region) bool { return region.Name == sum.Region }) {
+		if slices.ContainsFunc(regions, func(region *state.Region) bool { return region.Name == sum.Region }) {
 			report.traffic[sum.Rollout] = append(report.traffic[sum.Rollout], sum)
 		}
 	}

@@ -75,7 +75,7 @@ func (t *train) departWithCure(svc *state.Service) *api.Command {
 			endedMs = incident.Ended.GetFleetMs()
 		}
 	}
-	if endedMs == 0 || endedMs <= svc.Latest().GetAccepted().GetFleetMs() || cmp.Or(t.cannotStart(svc, 0), pinnedWhole(svc), unreadBranch(svc)).what != "" {
+	if endedMs == 0 || endedMs <= svc.Latest().GetAccepted().GetFleetMs() || cmp.Or(t.cannotStart(svc, 0), unreadBranch(svc)).what != "" {
 		return nil
 	}
 	for _, e := range slices.Backward(svc.Line()) {
@@ -100,7 +100,7 @@ func (t *train) departFromQueue(svc *state.Service) decision {
 		incident = cmp.Or(incident, waitf("a new commit, or the end of an incident in a later stage"))
 	}
 	abandoned := t.service(svc.Name()).abandoned.holdsTrain(svc, waiting[len(waiting)-1].Seq)
-	if held := cmp.Or(t.cannotStart(svc, 0), pinnedWhole(svc), unreadBranch(svc), incident, abandoned, t.pauseForBaseline(svc, 0)); held.what != "" {
+	if held := cmp.Or(t.cannotStart(svc, 0), unreadBranch(svc), incident, abandoned, t.pauseForBaseline(svc, 0)); held.what != "" {
 		return decision{wait: held}
 	}
 	if free := gapEnds(svc); t.now() < free {
@@ -142,16 +142,10 @@ func (t *train) cannotStart(svc *state.Service, stage int) wait {
 	switch shortage := t.hostShortageIn(svc, stage, svc.PendingSettings() == nil); {
 	case svc.FrozenBecause != "":
 		return waitf("an operator to thaw it (%s)", svc.FrozenBecause)
-	case svc.AwaitsResolve():
-		return waitf("a person, since %s: run %s", fleet.DescribeSingleRun(svc.SingleRun), fleet.HowToResolve(svc.Name()))
 	case stage == 0 && svc.LacksReplace():
 		return waitf("its file to state run.replace")
 	case t.now() < svc.FloorSettles():
 		return waitf("builders to see whatever was merged before the thaw").until(svc.FloorSettles())
-	case t.state.MostlySetAside(svc):
-		return t.awaitSetAside(svc)
-	case t.state.CountedIn(svc, stage).IsEmpty() && t.state.SetAside(svc).Intersects(t.state.HostsIn(svc, stage)):
-		return waitf("pins or drains to end, since they hold a whole stage (%s)", t.listHosts(roaring.And(t.state.SetAside(svc), t.state.HostsIn(svc, stage))))
 	case t.state.CountedIn(svc, stage).IsEmpty() && stage > 0:
 		return waitf("a host to match the stage")
 	case t.state.CountedIn(svc, stage).IsEmpty():
@@ -161,10 +155,6 @@ func (t *train) cannotStart(svc *state.Service, stage int) wait {
 		return waitf("hosts to return or be excluded: %s", shortage)
 	}
 	return wait{}
-}
-
-func (t *term) awaitSetAside(svc *state.Service) wait {
-	return waitf("pins or drains to end, since they hold over half of the hosts (%s)", t.listHosts(t.state.SetAside(svc)))
 }
 
 // unreadBranch holds every commit back after a thaw, until it is known whether the branch has a newer one with the fix.
@@ -231,9 +221,6 @@ func (t *train) departWithCommit(svc *state.Service, waiting []*judge.Entry) dec
 		}
 	}
 	chosen := svc.Line().Entry(svc.Commit(pick.Seq))
-	if why := t.state.WrongProcessor(svc, chosen.Build, ""); why != "" {
-		return decision{wait: waitf("a build that its hosts can run: %s", why)}
-	}
 	if pause := pauseBeforeRetry(svc, chosen.Build); t.now() < pause.ends {
 		return decision{wait: pause}
 	}
@@ -302,16 +289,7 @@ func (t *train) hostShortageIn(svc *state.Service, stage int, orBlocked bool) st
 	if orBlocked {
 		blocked = roaring.And(counted, t.reports.hosts(svc.Name(), api.Fact_KIND_BLOCKED, ""))
 	}
-	if policy := svc.Spec.Policy; policy.IgnoreSlowAfterMs != 0 && !blocked.IsEmpty() {
-		countable := int(t.state.Countable(svc).AndCardinality(t.state.HostsIn(svc, stage)))
-		room := fleet.MayIgnore(policy, countable) - (countable - count(counted))
-		blocked.AndNot(state.FirstHosts(blocked, room)) // These will fall behind, and leave the count.
-	}
-	stranded := roaring.AndNot(roaring.And(counted, t.strandedHosts(svc)), silent)
-	able, needed := count(counted)-count(silent)-count(blocked)-count(stranded), count(counted)-fleet.MayBeMissing(count(counted))
-	if svc.RunsOnce() {
-		needed = min(needed, 1)
-	}
+	able, needed := count(counted)-count(silent)-count(blocked), count(counted)-fleet.MayBeMissing(count(counted))
 	if svc.Deleted || able >= needed {
 		return ""
 	}
@@ -323,10 +301,6 @@ func (t *train) hostShortageIn(svc *state.Service, stage int, orBlocked bool) st
 	if !blocked.IsEmpty() {
 		state = "can run a program"
 		missing = append(missing, t.describeBlocked(svc, blocked))
-	}
-	if !stranded.IsEmpty() {
-		state = "can switch"
-		missing = append(missing, "needed by their shards: "+t.listHosts(stranded))
 	}
 	return fmt.Sprintf("a success needs %d of the %d hosts, and only %d %s (%s)", needed, count(counted), able, state, strings.Join(missing, "; "))
 }
@@ -354,9 +328,6 @@ func (t *term) listHosts(hosts *roaring.Bitmap) string {
 
 // whyNotReady says what must happen before the train can take a commit.
 func (t *train) whyNotReady(svc *state.Service, e *judge.Entry, gated bool) wait {
-	if awaited := onlyAwaits(svc, e); awaited != nil {
-		return waitForEarlier(awaited)
-	}
 	fault := e.Fault
 	switch {
 	case e.Out || e.Stopped || e.Provisional && !e.Failing() && t.canaries.cleared(svc, e):
@@ -378,13 +349,7 @@ func (t *train) whyNotReady(svc *state.Service, e *judge.Entry, gated bool) wait
 		return waitf("the end of an incident: %s", fleet.Line(svc.IncidentBehind(fault).Reason, fleet.MaxTroubleBytes))
 	case fault != nil && fault.OnTrial && fault.CulpritBecause == "" && (e.Failing() || e.Out || e.Provisional):
 		return waitf("the trial of commit %s (%s)%s", fleet.Short(fault.Id), fault.Subject, t.noLiveCanary(svc, fault.OnHosts()))
-	case fault != nil && fault.AwaitsProbes:
-		return waitf("probes to show which commit has made %s fail", fleet.Short(fault.Id))
 	case e.Out || e.Stopped:
-	case e.Provisional && len(svc.OrderUnknown()) > 0:
-		return waitf("a builder to see which commits are under the new source.in_order")
-	case e.Status == judge.Unbuilt && svc.BuildsElsewhere() && len(e.Lacks) > 0:
-		return waitf("CI to publish a build of commit %s without %s, from a branch under %s", fleet.Short(e.Id), fleet.ShortIDs(e.Lacks), fleet.TreeBranches)
 	case e.Status == judge.Unbuilt && svc.BuildsElsewhere():
 		return waitf("CI to publish a build of commit %s, or of a later one", fleet.Short(e.Id))
 	case svc.MustPush(e):
@@ -409,9 +374,6 @@ func (t *train) whyNotReady(svc *state.Service, e *judge.Entry, gated bool) wait
 		what = fmt.Sprintf("a fix for the failure of %s (%s), which %s", fleet.Short(fault.Id), fault.Subject, mayHaveBegunIn(others))
 	} else if fault.Status == judge.Barred && fault.CulpritBecause == "" {
 		what += " or, if its build was not at fault, for `fleetwave unbar`"
-	}
-	if e.Out && fault.Hold.GetGuard() == api.Hold_GUARD_UNSPECIFIED {
-		return wait{what: what + "; later commits ship without it"}
 	}
 	return wait{what: what, needsFix: true}
 }
@@ -451,10 +413,10 @@ func mayHaveBegunIn(unbuildable []string) string {
 func (t *train) prefetchNext(running *progress) *api.Command {
 	svc, r := running.svc, running.Rollout
 	stillFetching := !running.fetched && !state.InLastWave(r)
-	if svc.FrozenBecause != "" || svc.PinHoldingTrain() != nil || stillFetching {
+	if svc.FrozenBecause != "" || stillFetching {
 		return nil
 	}
-	return t.prefetchAfter(svc, r.ToSeq, max(t.now()+t.leastTimeLeft(r), running.lateBakesEnd(), running.retestEnds(), gapEnds(svc)))
+	return t.prefetchAfter(svc, r.ToSeq, max(t.now()+t.leastTimeLeft(r), gapEnds(svc)))
 }
 
 // prefetchAfter has hosts fetch a commit after the given seq, for a train that will be free at the given time.

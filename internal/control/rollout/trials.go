@@ -12,7 +12,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/judge"
-	"github.com/fleetwave/fleetwave/internal/control/members"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -22,10 +21,7 @@ import (
 // dueRound returns the command that begins a round whose time has come, or nil.
 func (k *canaries) dueRound(svc *state.Service) *api.BeginRound {
 	for _, e := range svc.Line() {
-		if e.Next == nil || svc.RoundIsHeld(e.Next.Round) {
-			continue
-		} else if k.now() < e.Next.Due {
-			k.wakeAt(svc.Name(), e.Next.Due)
+		if e.Next == nil || k.now() < e.Next.Due {
 			continue
 		}
 		var coin [8]byte
@@ -47,81 +43,35 @@ func (k *canaries) trialOf(svc *state.Service, job judge.Job, available []*canar
 	if job.Round.Built == nil || eligible.IsEmpty() || slices.ContainsFunc(sides, notReady) || slices.ContainsFunc(svc.CurrentCanaryRuns(), isRunning) {
 		return nil, nil
 	}
-	if !slices.ContainsFunc(k.groups, k.trustedIn()) { // Some variant could not be tried.
-		return nil, nil
-	}
-	near := roaring.And(eligible, k.hostsInRegions(job.Trial.Regions))
-	byProcessor, atOnce := k.trialHosts(eligible, near, len(sides))
-	if atOnce < len(sides) {
+	if count(eligible) < len(sides) {
 		sides = sides[job.Round.Coin%2:][:1]
 	}
-	eligible.Clear()
-	for _, p := range byProcessor {
-		eligible.Or(p.Hosts)
+	near := roaring.And(eligible, k.hostsInRegions(job.Trial.Regions))
+	if count(near) >= len(sides) {
+		eligible = near
 	}
 
 	// A group whose run is about to pass is available, though not yet free. Unless the round claims it, it goes straight on to another run.
 	offered := func(g *canaryGroup) bool { return slices.Contains(available, g) }
 	free := func(g *canaryGroup) bool { return g.free && offered(g) }
 	candidates := slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return g.Borrowed || !g.hosts.Intersects(eligible) })
-	// After one loss the control must run where the suspect has failed, or two sick hosts could convict.
-	retried := roaring.New()
-	if job.Trial.LostInARow == 1 {
-		retried = roaring.And(eligible, k.state.HostsNamed(job.Trial.LastFailedOn))
-	}
 	slices.SortStableFunc(candidates, func(a, b *canaryGroup) int {
-		return cmp.Or(trueFirst(a.hosts.Intersects(retried), b.hosts.Intersects(retried)),
-			trueFirst(a.hosts.Intersects(near), b.hosts.Intersects(near)), trueFirst(free(a), free(b)), trueFirst(offered(a), offered(b)))
+		return cmp.Or(trueFirst(a.hosts.Intersects(near), b.hosts.Intersects(near)), trueFirst(free(a), free(b)), trueFirst(offered(a), offered(b)))
 	})
 	hosts := roaring.New()
-	isShort := func(p members.Processor) bool { return int(p.Hosts.AndCardinality(hosts)) < len(sides) }
 	for _, g := range candidates {
-		if slices.ContainsFunc(byProcessor, func(p members.Processor) bool { return isShort(p) && p.Hosts.Intersects(g.hosts) }) {
+		if count(hosts) < len(sides) {
 			groups = append(groups, g)
 			hosts.Or(roaring.And(g.hosts, eligible))
 		}
 	}
-	if slices.ContainsFunc(byProcessor, isShort) {
+	if count(hosts) < len(sides) || slices.ContainsFunc(groups, func(g *canaryGroup) bool { return !free(g) }) {
 		return groups, nil
 	}
-	shares := deal(hosts, k.state.HostsNamed(job.Trial.LastFailedOn), byProcessor, job.Round.Coin, len(sides))
-	for _, other := range svc.Line() {
-		if sides[0].Control || !judge.Joined(job.Round, other) {
-			continue
-		}
-		// A pass would free that commit too, so the suspect's side must run where it has failed.
-		there := roaring.And(k.trusted(), k.hostsInRegions(other.Trial.GetRegions()))
-		choices := slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return g.Borrowed || !g.hosts.Intersects(there) })
-		if len(choices) == 0 || shares[len(shares)-1].Intersects(there) {
-			continue
-		}
-		g := slices.MinFunc(choices, func(a, b *canaryGroup) int {
-			return cmp.Or(trueFirst(slices.Contains(groups, a), slices.Contains(groups, b)), trueFirst(free(a), free(b)), trueFirst(offered(a), offered(b)))
-		})
-		if shares = extendTo(roaring.And(g.hosts, there), shares); !slices.Contains(groups, g) {
-			groups = append(groups, g)
-		}
-	}
-	if slices.ContainsFunc(groups, func(g *canaryGroup) bool { return !free(g) }) {
-		return groups, nil
-	}
-	sides = sides[:len(shares)]
-	for i, share := range shares {
+	for i, share := range deal(hosts, k.state.HostsNamed(job.Trial.LastFailedOn), job.Round.Coin, len(sides)) {
 		sides[len(sides)-1-i].Hosts = fleet.EncodeHosts(share)
 	}
 	return groups, &api.StartCanaryRound{Trial: job.Id, Sides: sides}
-}
-
-// extendTo gives the suspect's share, which is the last, one of some hosts. If that takes the control's only host, the control is left
-// without a share, and runs afterwards.
-func extendTo(hosts *roaring.Bitmap, shares []*roaring.Bitmap) []*roaring.Bitmap {
-	control, suspect := shares[0], shares[len(shares)-1]
-	if spare := roaring.AndNot(hosts, control); !spare.IsEmpty() {
-		hosts = spare
-	}
-	control.Remove(hosts.Minimum())
-	suspect.Add(hosts.Minimum())
-	return slices.DeleteFunc(shares, (*roaring.Bitmap).IsEmpty)
 }
 
 // sidesToRun returns the sides of a round that have no result yet, the suspect's first.
@@ -136,7 +86,7 @@ func sidesToRun(round *api.Round) (sides []*api.StartCanaryRound_Side) {
 
 // deal shares hosts out like cards that a coin has shuffled, the control's share first. Those on which the suspect has just failed lie
 // on top, so one sick host fails the control next time, and cannot have a commit lose twice in a row.
-func deal(hosts, failedLast *roaring.Bitmap, byProcessor []members.Processor, coin uint64, shares int) (dealt []*roaring.Bitmap) {
+func deal(hosts, failedLast *roaring.Bitmap, coin uint64, shares int) (dealt []*roaring.Bitmap) {
 	place := func(host uint32) uint64 {
 		h := fnv.New64a()
 		h.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, host), coin))
@@ -146,7 +96,6 @@ func deal(hosts, failedLast *roaring.Bitmap, byProcessor []members.Processor, co
 	slices.SortFunc(deck, func(a, b uint32) int {
 		return cmp.Or(trueFirst(failedLast.Contains(a), failedLast.Contains(b)), cmp.Compare(place(a), place(b)))
 	})
-	sortByProcessor(deck, byProcessor)
 	for range shares {
 		dealt = append(dealt, roaring.New())
 	}

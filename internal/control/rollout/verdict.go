@@ -27,13 +27,11 @@ const (
 )
 
 // whyBuildIsBad returns the reason for a verdict against the build, by the relays' reports, or is empty if there is none.
-func (p *progress) whyBuildIsBad() string { return p.whyBadBy(p.accusers()) }
-
-func (p *progress) whyBadBy(accusers *roaring.Bitmap) string {
+func (p *progress) whyBuildIsBad() string {
 	if len(p.Waves) == 0 {
 		return "" // No host has been told to run it, whatever a relay says.
 	}
-	return cmp.Or(p.failedOnHosts(accusers), p.worseByComparison(), p.worseTraffic(), p.silencedHosts())
+	return cmp.Or(p.failedOnHosts(p.accusers()), p.worseByComparison(), p.worseTraffic(), p.silencedHosts())
 }
 
 func (p *progress) worseByComparison() string {
@@ -51,10 +49,9 @@ func (p *progress) worseTraffic() string {
 }
 
 func (p *progress) silencedHosts() string {
-	started, others := roaring.AndNot(p.started, p.exposure.inOutage), roaring.AndNot(p.counted, p.started)
-	silent := roaring.AndNot(started, p.present)
+	silent, others := p.silent(), roaring.AndNot(p.counted, p.started)
 	othersReport := 10*int(others.AndCardinality(p.present)) >= 9*count(others) && !others.IsEmpty()
-	if count(silent) < deadlyHosts || 2*count(silent) <= count(started) || !othersReport {
+	if count(silent) < deadlyHosts || 2*count(silent) <= count(p.started) || !othersReport {
 		p.mostlySilentSince = 0
 		return ""
 	}
@@ -63,7 +60,7 @@ func (p *progress) silencedHosts() string {
 		return ""
 	}
 	return fmt.Sprintf("%d of the %d hosts that started the build (for example %s) have been silent for %v, "+
-		"while the other hosts still report", count(silent), count(started), p.state.Host(silent.Minimum()).Name, deadlySilence)
+		"while the other hosts still report", count(silent), count(p.started), p.state.Host(silent.Minimum()).Name, deadlySilence)
 }
 
 // whyStalled returns why a rollout should end although its build has not been shown to be bad, or is empty if it should go on.
@@ -71,7 +68,7 @@ func (p *progress) whyStalled() string {
 	allHaveTried := roaring.AndNot(roaring.And(p.holding, p.assigned), p.tried).IsEmpty()
 	switch {
 	case p.HostCount == 0:
-		return "every host that it counted has been excluded, retired, pinned or drained"
+		return "every host that it counted has been excluded or retired"
 	case p.cannotSucceed() && allHaveTried && p.outlastedFailure(p.secondHosts()):
 		return fmt.Sprintf("a success needs every host and one cannot run the build, but no other host has failed on it (%s)",
 			p.exampleHost(p.evidence.gaveUp))

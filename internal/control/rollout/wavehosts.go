@@ -25,7 +25,6 @@ func (p *progress) chooseWaveHosts(n int) *roaring.Bitmap {
 	if p.Previous != nil && (fleet.BoundsSwitching(p.Policy) || p.svc.Incident(api.Incident_KIND_PROGRAMS) != nil) {
 		hosts = p.spreadOverRacks(roaring.And(p.holding, p.down()), n)
 	}
-	hosts.Or(p.hostsOfEachVariant(n - count(hosts)))
 	for _, eligible := range []*roaring.Bitmap{roaring.AndNot(p.holding, p.evidence.flaky), p.holding} {
 		hosts.Or(p.spreadOverRacks(roaring.AndNot(eligible, hosts), n-count(hosts)))
 	}
@@ -35,78 +34,19 @@ func (p *progress) chooseWaveHosts(n int) *roaring.Bitmap {
 // spreadOverRacks picks up to n of the eligible hosts that are not assigned yet. It goes round the regions and, within
 // each, round the racks. The starting point depends on the build, so that the same hosts are not always first.
 func (p *progress) spreadOverRacks(eligible *roaring.Bitmap, n int) *roaring.Bitmap {
-	if n <= 0 {
-		return roaring.New()
-	}
 	free := roaring.AndNot(eligible, roaring.Or(p.assigned, p.waiting))
-	offset := int(crc32.ChecksumIEEE([]byte(p.Release.Build))>>8) + count(p.assigned)
-	if shards := p.finestShards(); shards != nil {
-		return roaring.BitmapOf(p.spreadOverShards(shards, p.dealFromRacks(free, count(free), offset), n)...)
-	}
-	return roaring.BitmapOf(p.dealFromRacks(free, n, offset)...)
-}
-
-// dealFromRacks takes up to n of some hosts, from each region and rack in turn.
-func (t *term) dealFromRacks(free *roaring.Bitmap, n, offset int) []uint32 {
 	unavailable := func(host uint32) bool { return !free.Contains(host) }
+	offset := int(crc32.ChecksumIEEE([]byte(p.Release.Build))>>8) + count(p.assigned)
+
 	var regions [][]uint32
-	for _, region := range t.state.Regions() {
+	for _, region := range p.state.Regions() {
 		var racks [][]uint32
-		places := t.state.RacksWith(region, free)
-		first, _ := slices.BinarySearch(places, offset%len(region.Racks))
-		for _, place := range rotate(places, first) {
-			if len(racks) < n {
-				racks = append(racks, slices.DeleteFunc(rotate(region.Racks[place].Hosts.ToArray(), offset), unavailable))
-			}
+		for _, rack := range region.Racks {
+			racks = append(racks, slices.DeleteFunc(rotate(rack.Hosts.ToArray(), offset), unavailable))
 		}
-		regions = append(regions, interleave(racks, n))
+		regions = append(regions, interleave(rotate(racks, offset), n))
 	}
-	return interleave(rotate(regions, offset), n)
-}
-
-// finestShards returns the shards of the label in max_unavailable that has the most, or nil. Waves are spread over racks in any case,
-// so those count only if nothing else does and they keep replicas.
-func (p *progress) finestShards() (finest *shardIndex) {
-	for _, bound := range fleet.LabelBounds(p.Policy) {
-		if bound.Label == "rack" {
-			continue
-		}
-		if index := p.shardsBy(bound.Label); finest == nil || len(index.byName) > len(finest.byName) {
-			finest = index
-		}
-	}
-	if finest == nil && fleet.KeepsReplicas(p.Policy) {
-		return p.shardsBy("rack")
-	}
-	return finest
-}
-
-// spreadOverShards picks the first n hosts, except that a shard gets another replica into the waves only when all others have as many.
-// The hosts that their shards cannot spare come last.
-func (p *progress) spreadOverShards(index *shardIndex, hosts []uint32, n int) []uint32 {
-	taken := map[*shard]int{}
-	for host := range roaring.Values(roaring.Or(p.assigned, p.waiting)) {
-		taken[index.ofHost[host]]++
-	}
-	replicas := p.term.service(p.Service).replicas
-	floors := replicas.floors(fleet.LabelBounds(p.Policy))
-	var needed []uint32
-	rounds := [][]uint32{nil}
-	for _, host := range hosts {
-		if len(rounds[0]) == n {
-			break
-		} else if replicas.healthy.Contains(host) && floors.neededBy(host) != "" {
-			needed = append(needed, host)
-			continue
-		}
-		round := taken[index.ofHost[host]]
-		taken[index.ofHost[host]]++
-		for len(rounds) <= round {
-			rounds = append(rounds, nil)
-		}
-		rounds[round] = append(rounds[round], host)
-	}
-	return append(slices.Concat(rounds...), needed...)[:min(n, len(hosts))]
+	return roaring.BitmapOf(interleave(rotate(regions, offset), n)...)
 }
 
 func rotate[T any](list []T, by int) []T {

@@ -48,8 +48,6 @@ func (p *progress) nextWaveStep() decision {
 			return d
 		} else if watch := p.watchForFault(); watch.what != "" {
 			return decision{wait: watch}
-		} else if d, waiting := p.awaitRetest(); waiting {
-			return d
 		}
 	} else if b := p.svc.Build(p.Release.Build); b.GetReady() == nil {
 		return decision{wait: waitf("the build to be in stores of %d regions (it is in %s)", state.ReadyRegions,
@@ -62,8 +60,6 @@ func (p *progress) nextWaveStep() decision {
 	case p.cannotSucceed():
 		return decision{wait: waitf("evidence of whether the build is at fault: too many hosts have given up on it (%s)",
 			p.exampleHost(p.evidence.gaveUp))}
-	case p.state.MostlySetAside(p.svc) && state.StartedByTrain(p.Rollout):
-		return decision{wait: p.awaitSetAside(p.svc)}
 	case !p.awaitsSecondLooks().IsEmpty() && state.OpenWave(p.Rollout).PromotedBy == "":
 		return decision{wait: waitf("a second look at the build on the hosts where it has failed (%s)", p.exampleHost(p.awaitsSecondLooks()))}
 	case state.InLastWave(p.Rollout):
@@ -89,7 +85,7 @@ func (p *progress) openNextWave() decision {
 	size := state.WaveSize(p.Rollout, wave)
 	awaitsDown := p.svc.Incident(api.Incident_KIND_PROGRAMS) != nil && !roaring.AndNot(p.down(), p.holding).IsEmpty() &&
 		p.now() < fleet.Millis(p.Accepted.FleetMs)+stallPatience
-	if count(p.holding) < size || !hasEach(p.holding, p.neededVariants()) || awaitsDown || !p.everyRegionHolds() && 2*count(p.holding) < count(p.present) {
+	if count(p.holding) < size || awaitsDown || !p.everyRegionHolds() && 2*count(p.holding) < count(p.present) {
 		return decision{wait: waitf("the build to reach the hosts of wave %d: %d of %d hosts hold it",
 			wave+1, count(p.holding), p.HostCount)}
 	}
@@ -155,10 +151,6 @@ func (p *progress) finishWave() (d decision, finished bool) {
 		return d, false
 	}
 
-	if d, tried := p.tryEachVariant(); !tried {
-		return d, false
-	}
-
 	bakeEnds, baking := state.BakedAt(p.Rollout)
 	switch {
 	case !baking && (p.Policy.BakeMs > 0 || len(p.comparisons) > 0):
@@ -176,7 +168,7 @@ func (p *progress) finishWave() (d decision, finished bool) {
 	if until, waits := p.waitsForTraffic(bakeEnds); waits {
 		return decision{wait: waitf("a verdict from the traffic of %s", name).until(until)}, false
 	}
-	return p.callRoll(need)
+	return decision{}, true
 }
 
 // roomInWave is how many more hosts the open wave may take in place of stragglers. It may exceed its size by a tenth, or by one
@@ -230,7 +222,7 @@ func (p *progress) mayReplaceStragglers() bool {
 
 // describeUnhealthy continues a status line with the assigned hosts that are not healthy, and explains one of them.
 func (p *progress) describeUnhealthy() (text string) {
-	unhealthy := roaring.Or(roaring.AndNot(p.assigned, p.healthy), roaring.And(p.neededInWaves(), p.counted))
+	unhealthy := roaring.AndNot(p.assigned, p.healthy)
 	if unhealthy.IsEmpty() {
 		return ""
 	}

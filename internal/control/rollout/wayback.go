@@ -117,10 +117,9 @@ func (w *wayBack) beginRound(svc *state.Service, q *inquiry, keepers, healthy *r
 	q.roundEnds = w.now() + fleet.Millis(q.release.GetRun().GetHealth().GetStartTimeoutMs()) + fleet.RetryPause(w.now()-q.began)
 }
 
-// noteProofs ends the rounds that have been answered.
-func (w *wayBack) noteProofs() {
+func (w *wayBack) takeProofs(batch *api.ProofBatch) {
 	for _, q := range w.inquiries {
-		if q.round != nil && w.now() < q.roundEnds && q.round.proven.Intersects(q.round.wanted) {
+		if q.round.take(w.term, batch); q.round != nil && w.now() < q.roundEnds && q.round.proven.Intersects(q.round.wanted) {
 			q.shownFor, q.shownUntil, q.mayStop = q.keptBefore, w.now()+startProofLife, nil
 			q.round, q.roundEnds = nil, w.now()+startProofLife/2
 		}

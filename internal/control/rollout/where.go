@@ -79,12 +79,9 @@ func stageRank(where *api.GetCommitResponse) int {
 	case "failed", "dropped", "reverted":
 		return 0
 	case "live":
-		return 3
+		return 2
 	case "ignored":
-		return 4
-	}
-	if where.Awaited != nil {
-		return 2 // The earlier service has more to say.
+		return 3
 	}
 	return 1
 }
@@ -98,11 +95,8 @@ func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	where.HostCount, where.LiveHosts = uint32(count(s.state.Members(svc))), uint32(count(live))
 	where.CanaryHosts, where.LiveCanaryHosts = uint32(count(canaries)), uint32(live.AndCardinality(canaries))
 	where.Unreturned = s.someHosts(s.unreturned(svc, func(release *api.Release) bool { return svc.ContentsOf(release).Has(c) }))
-	where.Pins = s.currentPins(svc, c)
 	times := s.Times(now, svc, c)
 	where.QueueMs, where.BuildMs, where.TransferMs, where.StartMs, where.BakeMs = times.QueueMs, times.BuildMs, times.TransferMs, times.StartMs, times.BakeMs
-	addWaitForEarlier(where, now, svc, c)
-	where.RunsOnce = svc.RunsOnce()
 	return where
 }
 
@@ -142,23 +136,6 @@ func runningCarrier(svc *state.Service, c *api.Commit) *api.Rollout {
 	return nil
 }
 
-// withdrawnCarrier returns the rollout that last shipped a commit, if that has been undone, and otherwise nil.
-func withdrawnCarrier(svc *state.Service, c *api.Commit) *api.Rollout {
-	if c.ShippedIn != "" {
-		return nil
-	}
-	var carrier *api.Rollout
-	for _, r := range slices.Backward(svc.Rollouts) {
-		if r.Withdrawal == nil || r.StageIndex > 0 || !svc.ContentsOf(r.Release).Has(c) {
-			continue
-		}
-		if carrier = r; !svc.ContentsOf(r.Previous).Has(c) {
-			break
-		}
-	}
-	return carrier
-}
-
 // replaced reports whether a commit has shipped, and is still on the branch, but the stable release no longer has it.
 func replaced(svc *state.Service, c *api.Commit) bool {
 	return c.ShippedIn != "" && !c.Dropped && c.RevertedBy == "" && !svc.ContentsOf(svc.Stable()).Has(c)
@@ -189,7 +166,7 @@ func (s statusReader) hostsRunning(svc *state.Service, c *api.Commit) *roaring.B
 // stageOf names a commit's stage and explains it. The carrier is the rollout that is shipping it, or nil.
 func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Rollout) (stage, explanation string) {
 	waiting := s.service(svc.Name()).waiting.what
-	e, claim, withdrawn := svc.Line().Entry(c), s.builds.ClaimOn(s.now(), svc, c), withdrawnCarrier(svc, c)
+	e, claim, latest := svc.Line().Entry(c), s.builds.ClaimOn(s.now(), svc, c), svc.Latest()
 	switch {
 	case c.RevertedBy != "" && !c.Dropped:
 		return "reverted", explainRevert(svc, c)
@@ -200,18 +177,16 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 	case c.ShippedIn != "" && !replaced(svc, c):
 		return "live", "it shipped in rollout " + c.ShippedIn
 	case c.ShippedIn != "" && carrier == nil:
-		return "held", fmt.Sprintf("it shipped in rollout %s, but the stable build, of rollout %s, lacks it; it goes out again with the next commit that ships",
+		return "held", fmt.Sprintf("it shipped in rollout %s, but the stable build, of rollout %s, lacks it; it goes out again with the next commit",
 			c.ShippedIn, svc.Stable().GetRollout())
 	case c.Dropped:
 		return "dropped", "a force push took it off the branch"
 	case carrier != nil:
 		return "rolling_out", fmt.Sprintf("rollout %s has opened %d of %d waves, and is waiting for %s",
 			carrier.Id, len(carrier.Waves), len(carrier.Policy.WavesPercent), cmp.Or(waiting, "its next step"))
-	case onlyAwaits(svc, e) != nil:
-		return explainAwaited(svc, e)
-	case withdrawn != nil && svc.Latest().Withdrawal != nil && c.Hold == nil:
-		return "withdrawn", fmt.Sprintf("it shipped in rollout %s, which %s took back; it goes out again with the next commit",
-			withdrawn.Id, withdrawn.Withdrawal.OrderedBy)
+	case latest.GetWithdrawal() != nil && latest.ToSeq >= c.Seq && c.Hold == nil:
+		return "held", fmt.Sprintf("it shipped in rollout %s, which %s took back; it goes out again with the next commit",
+			latest.Id, latest.Withdrawal.OrderedBy)
 	case e != nil && (e.Failing() || e.Hold != nil || e.Stopped):
 		stage, explanation := explainFailure(svc, e)
 		if why := s.builds.WhyUnreverted(s.now(), svc, c); why != "" {
@@ -219,11 +194,8 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 		}
 		return stage, explanation
 	case e != nil && e.Provisional && e.Status == judge.Passed:
-		if len(svc.OrderUnknown()) > 0 {
-			return "held", "it ships once a builder has seen that no commit which it lacks is under the new source.in_order"
-		}
 		return "held", fmt.Sprintf("it has passed without the suspect %s, and ships after that one's first round", fleet.Short(firstInTheWay(svc, e).Id))
-	case e != nil && len(e.Lacks) > 0 && !svc.MayHold() && !svc.MayPrefetch(c):
+	case e != nil && len(e.Lacks) > 0 && !fleet.HoldsCommits(svc.Spec.Source) && !svc.MayPrefetch(c):
 		for _, later := range svc.Line() {
 			if later.Fault == nil && slices.Contains(svc.Untriable(later), c.Id) {
 				return "held", fmt.Sprintf("it cannot be tried by itself, so it may have caused the failure of commit %s, and ships with the fix", fleet.Short(later.Id))
@@ -246,15 +218,11 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 		}
 		return "waiting", s.builds.WhyUnbuilt(s.now(), svc, c)
 	case claim != nil && c.Built == nil:
-		return "building", claim.Builder + " is building it" + onlyFor(svc, c)
-	case c.Built == nil && s.builds.Shortage(s.now(), svc) != "":
-		return "waiting", s.builds.Shortage(s.now(), svc)
-	case c.Built == nil && c.NeedsProbe && e != nil && e.Urgency == judge.Needless:
-		return "building", "many commits are waiting, so it is tried by itself on a tree that has passed, and ships in the build of a later commit"
+		return "building", claim.Builder + " is building it"
 	case c.Built == nil && svc.BuildsElsewhere():
 		return explainMissingBuild(svc, c)
 	case c.Built == nil:
-		return "waiting", "it is waiting for a builder" + onlyFor(svc, c)
+		return "waiting", "it is waiting for a builder"
 	case svc.Running() != nil:
 		return "built", fmt.Sprintf("it takes the next train, after rollout %s", svc.Running().Id)
 	default:
@@ -279,7 +247,7 @@ func explainMissingBuild(svc *state.Service, c *api.Commit) (stage, explanation 
 			return "built", fmt.Sprintf("CI has published no build of it, but that of commit %s contains it", fleet.Short(later.Id))
 		}
 	}
-	return "waiting", "it is waiting for CI to publish a build of it" + onlyFor(svc, c) + ", or of a later commit"
+	return "waiting", "it is waiting for CI to publish a build of it, or of a later commit"
 }
 
 // explainRevert says what reverted a commit, why, and what its author has to do.
@@ -335,7 +303,7 @@ func explainFailure(svc *state.Service, e *judge.Entry) (stage, explanation stri
 		return "held", fmt.Sprintf("it is on top of %s (%s), which has failed too", fleet.Short(fault.Id), fault.Subject) + buildOutput(e.Commit)
 	case e.Provisional:
 		return stage, "it has failed, and is tried again once an earlier commit that failed too has had its round" + detail
-	case e.Fixed, e.AwaitsProbes, e.Parent != nil && e.Parent.Urgency == judge.Blocking && !e.Parent.Failing(),
+	case e.Fixed || e.Parent != nil && e.Parent.Urgency == judge.Blocking && !e.Parent.Failing(),
 		e.Status == judge.Barred && e.Parent != nil && e.Parent.Waits:
 		return "held", "it has failed, but an earlier commit may be at fault, or a later one may have fixed it" + detail
 	case e.Status == judge.BuildFailed && len(e.FailedOn) < 2 && svc.WorthRetrying(e):
@@ -354,9 +322,7 @@ func explainFailure(svc *state.Service, e *judge.Entry) (stage, explanation stri
 
 // buildOutput returns the error from a commit's failed build, on a new line. It is empty if the build has not failed.
 func buildOutput(c *api.Commit) string {
-	if len(c.FailedOn) == 0 && c.Probe.GetFailure() != "" && c.Hold.GetReason() == api.Hold_REASON_SUSPECT {
-		return "\n" + c.Probe.Failure
-	} else if len(c.FailedOn) == 0 {
+	if len(c.FailedOn) == 0 {
 		return ""
 	}
 	return "\n" + cmp.Or(c.BuildFailure, c.FirstFailure)

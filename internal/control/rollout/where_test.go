@@ -71,7 +71,6 @@ func TestACommitIsLiveOnlyWhileTheStableReleaseHasIt(t *testing.T) {
 			if strings.Contains(r.waitingFor(), "lacks commit newer") != (c.newer == "held") {
 				t.Errorf("the service waits for %q", r.waitingFor())
 			}
-			r.Must(thawOrder())
 			r.shipEach("next")
 			if got := r.whereIs("newer").Stage; c.newer == "held" && got == "live" {
 				t.Error("it is live again, though only the first stage has it")

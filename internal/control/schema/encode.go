@@ -30,8 +30,6 @@ type Encoder struct {
 	batch   *api.Batch
 	err     error
 	scratch []byte
-	// untouched is as in UpdateBesides, or nil.
-	untouched func(proto.Message) bool
 }
 
 // An encodedMessage is what is known of how the snapshot, or one of its services, was last encoded.
@@ -86,20 +84,13 @@ func Encode(data *api.Snapshot) (*records.Table, error) {
 // Table returns the table, which the caller must not change.
 func (e *Encoder) Table() *records.Table { return e.table }
 
-// ShareNodes has the table use another's records of these nodes, where they are equal.
-func (e *Encoder) ShareNodes(other *records.Table, nodes []*api.Node) {
-	for _, n := range nodes {
-		e.table.Share(other, key{kind: nodeKind, owner: n.Name}.String())
-	}
-}
-
 func (e *Encoder) adopt(k key, parent proto.Message) *encodedMessage {
 	m, encoded := parent.ProtoReflect(), &encodedMessage{map[protoreflect.FieldNumber]*encodedField{}}
 	for _, f := range encodedFields(m) {
 		k.name = strconv.Itoa(int(f.Number()))
 		field := &encodedField{key: k.String()}
 		if isListOfMessages(f) && m.Get(f).List().Len() == len(e.table.Items(field.key)) {
-			field.remember(parent, listIn(parent, f).all())
+			field.remember(parent, messagesIn(m, f))
 		}
 		encoded.fields[f.Number()] = field
 	}
@@ -126,11 +117,6 @@ func (field *encodedField) remember(parent proto.Message, messages []proto.Messa
 // number. The caller says which nodes have changed, and which services may have. After an error the table is as it was, and the
 // Encoder is of no further use.
 func (e *Encoder) Update(data *api.Snapshot, nodes []*api.Node, mayHaveChanged func(*api.ServiceRecord) bool) (*api.Batch, error) {
-	isUnchanged := func(svc *api.ServiceRecord) bool { return e.services[svc.Spec.Name] != nil && !mayHaveChanged(svc) }
-	return e.update(data, nodes, slices.DeleteFunc(slices.Clone(data.Services), isUnchanged))
-}
-
-func (e *Encoder) update(data *api.Snapshot, nodes []*api.Node, services []*api.ServiceRecord) (*api.Batch, error) {
 	e.batch = e.table.NewBatch(data.Index)
 	for _, f := range encodedFields(data.ProtoReflect()) {
 		field := e.fleet.fields[f.Number()]
@@ -139,10 +125,12 @@ func (e *Encoder) update(data *api.Snapshot, nodes []*api.Node, services []*api.
 	for _, n := range nodes {
 		e.putItems(key{kind: nodeKind, owner: n.Name}.String(), [][]byte{bytes.Clone(e.encodeMessage(nodesField, n))})
 	}
-	for _, svc := range services {
+	for _, svc := range data.Services {
 		name := svc.Spec.Name
 		if e.services[name] == nil {
 			e.services[name] = &encodedService{e.adopt(key{kind: serviceKind, owner: name}, &api.ServiceRecord{}), newGuards(nil)}
+		} else if !mayHaveChanged(svc) {
+			continue
 		}
 		e.updateService(name, svc)
 	}
@@ -158,16 +146,6 @@ func (e *Encoder) update(data *api.Snapshot, nodes []*api.Node, services []*api.
 		return nil, e.err
 	}
 	return e.batch, e.table.Apply(e.batch)
-}
-
-// UpdateBesides is Update for a caller who lists the services that are new or may have changed, and
-// knows of some messages in lists that nothing has changed them in place.
-func (e *Encoder) UpdateBesides(
-	untouched func(proto.Message) bool, data *api.Snapshot, nodes []*api.Node, services []*api.ServiceRecord,
-) (*api.Batch, error) {
-	e.untouched = untouched
-	defer func() { e.untouched = nil }()
-	return e.update(data, nodes, services)
 }
 
 func (e *Encoder) updateService(name string, svc *api.ServiceRecord) {
@@ -223,15 +201,15 @@ func (e *Encoder) encodeField(field *encodedField, parent proto.Message, f proto
 }
 
 func (e *Encoder) encodeList(field *encodedField, parent proto.Message, f protoreflect.FieldDescriptor) [][]byte {
-	old, list := e.table.Items(field.key), listIn(parent, f)
-	if !slices.Contains(field.fixed, false) && list.is(field.messages) {
+	old := e.table.Items(field.key)
+	if field.cannotHaveChanged(parent.ProtoReflect().Get(f).List()) {
 		return old
 	}
-	messages := list.all()
+	messages := messagesIn(parent.ProtoReflect(), f)
 	find, items := field.finder(), make([][]byte, len(messages))
 	for i, m := range messages {
 		place, found := find(m)
-		if found && (field.fixed[place] || e.untouched != nil && e.untouched(m)) {
+		if found && field.fixed[place] {
 			items[i] = old[place]
 		} else if item := e.encodeMessage(f, m); found && bytes.Equal(item, old[place]) {
 			items[i] = old[place]
@@ -241,6 +219,18 @@ func (e *Encoder) encodeList(field *encodedField, parent proto.Message, f protor
 	}
 	field.remember(parent, messages)
 	return items
+}
+
+func (field *encodedField) cannotHaveChanged(list protoreflect.List) bool {
+	if list.Len() != len(field.messages) || slices.Contains(field.fixed, false) {
+		return false
+	}
+	for i, m := range field.messages {
+		if list.Get(i).Message().Interface() != m {
+			return false
+		}
+	}
+	return true
 }
 
 // finder looks for the very messages that were encoded last time.

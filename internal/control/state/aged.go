@@ -14,8 +14,8 @@ import (
 // one before began are kept. So for each length there is one from between once and twice that long ago.
 var keptAges = [...]time.Duration{15 * time.Minute, time.Hour, 6 * time.Hour, 24 * time.Hour}
 
-// maxAged includes the stable release, and those that are kept for how long they have lived.
-const maxAged = 2*len(keptAges) + 1 + maxLongLived
+// maxAged includes the stable release.
+const maxAged = 2*len(keptAges) + 1
 
 // keepAgedReleases notes the last stage's stable release, and forgets those that no age calls for. A service that is younger than an age
 // keeps its first.
@@ -32,10 +32,9 @@ func (s *State) keepAgedReleases(svc *Service) {
 			needed[max(later-1, 0)] = needed[max(later-1, 0)] || later >= 0
 		}
 	}
-	longLived := s.longLived(svc, all)
 	svc.Aged = nil
 	for i, a := range all {
-		if needed[i] || slices.Contains(longLived, a.Release.Sequence) {
+		if needed[i] {
 			svc.Aged = append(svc.Aged, a)
 		}
 	}

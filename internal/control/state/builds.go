@@ -54,12 +54,7 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 	if err := checkBuild(req.Build, req.SizeBytes); err != nil {
 		return err
 	}
-	if len(req.Variants) > 0 {
-		return s.registerBundleOnRequest(svc, by, req)
-	} else if name := cmp.Or(req.VariantFor, req.Processor); name != "" && fleet.CheckProcessor(name) != nil {
-		return reject(Invalid, "%v", fleet.CheckProcessor(name))
-	}
-	if req.Commit != "" && svc.PushedJob(req.Commit) == nil && (svc.BuildsElsewhere() || req.Attempt == 0) {
+	if req.Commit != "" && (svc.BuildsElsewhere() || req.Attempt == 0) {
 		if _, err := s.commitToPublish(svc, req.Commit, req.Build); err != nil {
 			return err
 		}
@@ -68,19 +63,14 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 	// Registering a build again resets its age, so that it is not collected during the upload.
 	b := svc.Build(req.Build)
 	if b == nil {
-		b = &api.Build{Id: req.Build, SizeBytes: req.SizeBytes, Service: svc.Name(), Processor: req.VariantFor, IsVariant: true}
+		b = &api.Build{Id: req.Build, SizeBytes: req.SizeBytes, Service: svc.Name()}
 	}
 	b.Registered, b.RegisteredBy = s.data.Now, by
-	if req.VariantFor == "" {
-		b.IsVariant = false
-		svc.setProcessor(b, req.Processor)
-	}
-	b.UploadBase = svc.chooseBase(req)
-	noteUploadOfRound(svc.CommitByID(req.Commit), b.Id)
-	svc.Builds = append(slices.DeleteFunc(svc.Builds, func(old *api.Build) bool { return old == b }), b)
+	b.UploadBase = svc.chooseBase(req.Bases, b.Id)
 	if c := svc.CommitByID(req.Commit); c != nil && c.Built == nil && req.Attempt == c.Rebuilds+1 {
-		s.noteStoring(svc, c, by, req)
+		c.Storing = b.Id
 	}
+	svc.Builds = append(slices.DeleteFunc(svc.Builds, func(old *api.Build) bool { return old == b }), b)
 	return nil
 }
 
@@ -158,7 +148,7 @@ func (s *State) setStores(b *api.Build, stores, absent []string) {
 func (s *State) StoreRegions(stores []string) []string {
 	var regions []string
 	for _, name := range stores {
-		if n := s.Node(name); n.GetRole() == api.Role_ROLE_STORE && !n.Retired && !s.Revoked(n.PublicKey) {
+		if n := s.byName[name]; n.GetRole() == api.Role_ROLE_STORE && !n.Retired && !s.Revoked(n.PublicKey) {
 			regions = append(regions, n.Region)
 		}
 	}
@@ -172,8 +162,8 @@ func (svc *Service) prefetchesInOrder() []*api.Stage {
 	prefetches := fleet.Stages(svc.Goal)
 	for _, b := range svc.Builds {
 		wanted := slices.ContainsFunc(prefetches, func(s *api.Stage) bool { return s.Build == b.Id })
-		if len(svc.CanaryGroups) > 0 && b.Ready == nil && !wanted && !isBundle(b) {
-			prefetch := newPrefetch(b.Id, b.SizeBytes, svc.StoreBase(b.Id), api.Stage_PRIORITY_NEXT)
+		if len(svc.CanaryGroups) > 0 && b.Ready == nil && !wanted {
+			prefetch := newPrefetch(b.Id, b.SizeBytes, svc.StoreBase(b.Id))
 			prefetch.ForGroup = true
 			prefetches = append(prefetches, prefetch)
 		}
@@ -181,41 +171,36 @@ func (svc *Service) prefetchesInOrder() []*api.Stage {
 	slices.SortStableFunc(prefetches[len(svc.Goal.Stage):], func(a, b *api.Stage) int {
 		return cmp.Compare(svc.registeredAt(a.Build), svc.registeredAt(b.Build))
 	})
-	return svc.asStored(prefetches)
+	return prefetches
 }
 
-// CatalogueEntries lists the builds that stores must keep: first those that hosts need, and then the rest, newest first.
-func CatalogueEntries(services ...*Service) (needed, rest []*api.CatalogueEntry) {
-	for _, svc := range services {
-		wanted, current := map[string]bool{}, svc.StoredAs(svc.Base())
+// Catalogue lists the builds that stores must keep: first those that hosts need, and then the rest, newest first.
+func (s *State) Catalogue() *api.Catalogue {
+	var needed, rest []*api.CatalogueEntry
+	for _, svc := range s.Services() {
+		wanted, current := map[string]bool{}, svc.Base()
 		for _, prefetch := range svc.prefetchesInOrder() {
 			wanted[prefetch.Build] = true
-			base := !prefetch.ForGroup || slices.Contains(current, prefetch.Build)
+			base := !prefetch.ForGroup || prefetch.Build == current
 			if svc.Build(prefetch.Build).GetUploadBase() != "" {
 				// Hosts have deltas against another base, and could send a store only whole chunks.
 				amongStores := prefetch.ForGroup || prefetch.Base != svc.StoreBase(prefetch.Build)
-				prefetch = newPrefetch(prefetch.Build, prefetch.SizeBytes, svc.StoreBase(prefetch.Build), prefetch.Priority)
+				prefetch = newPrefetch(prefetch.Build, prefetch.SizeBytes, svc.StoreBase(prefetch.Build))
 				prefetch.ForGroup = amongStores
 			}
 			prefetch = proto.CloneOf(prefetch) // It may be the goal's own.
 			prefetch.Stored = len(svc.Build(prefetch.Build).GetStores()) > 0
-			if svc.Goal.GetEpoch() == svc.RollbackEpoch && slices.Contains(svc.StoredAs(svc.Stable().GetBuild()), prefetch.Build) {
-				prefetch.Priority = api.Stage_PRIORITY_ROLLBACK
-			}
 			needed = append(needed, &api.CatalogueEntry{Service: svc.Name(), Stage: prefetch, Base: base})
 		}
-		noNewerIsReady := true
+		contender := true
 		for _, b := range slices.Backward(svc.Builds) {
-			noNewerIsReady = noNewerIsReady && (b.Ready == nil || b.IsVariant)
-			if contender := noNewerIsReady && b.Ready == nil; !wanted[b.Id] && !isBundle(b) {
-				prefetch := newPrefetch(b.Id, b.SizeBytes, svc.StoreBase(b.Id), api.Stage_PRIORITY_SPARE)
-				if contender {
-					prefetch.Priority = api.Stage_PRIORITY_NEXT
-				}
+			contender = contender && b.Ready == nil
+			if !wanted[b.Id] {
+				prefetch := newPrefetch(b.Id, b.SizeBytes, svc.StoreBase(b.Id))
 				prefetch.Stored = len(b.Stores) > 0
 				rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: prefetch, Contender: contender})
 			}
 		}
 	}
-	return needed, rest
+	return &api.Catalogue{Version: s.data.Serial, History: s.data.History, Builds: append(needed, rest...)}
 }

@@ -23,13 +23,12 @@ import (
 // Canaries returns the members that the service file makes canaries, except those that an operator has excluded.
 func (s *State) Canaries(svc *Service) *roaring.Bitmap {
 	s.Members(svc)
-	return roaring.AndNot(svc.canaries, roaring.Or(s.Excluded(), s.Drained(svc)))
+	return roaring.AndNot(svc.canaries, s.excluded)
 }
 
 // outOfCountAsCanaries returns the canaries, and the former canaries that have yet to leave their groups.
 func (s *State) outOfCountAsCanaries(svc *Service) *roaring.Bitmap {
 	hosts := s.Canaries(svc)
-	hosts.Or(svc.keptCanaries())
 	for _, g := range svc.CanaryGroups {
 		if !g.Borrowed {
 			hosts.Or(Hosts(g.Hosts))
@@ -61,7 +60,6 @@ func (svc *Service) canaryAssignments() (assignments []*api.Assignment) {
 	for i, g := range svc.CanaryGroups {
 		rest := svc.stageAssignment(int(g.Stage), g.Hosts)
 		rest.Group = fleet.CanaryPermitGroup(uint32(i + 1))
-		svc.letLinger(rest)
 		sides := svc.RoundOf(uint32(i + 1)).GetSides()
 		var builds []string
 		for _, side := range sides {
@@ -133,7 +131,6 @@ func (s *State) setGroups(svc *Service, groups []*api.CanaryGroup, why string) {
 
 // tidyCanaries takes a build off the canaries in the same command that bars it, and gives a borrowed host back.
 func (s *State) tidyCanaries(svc *Service) {
-	noteFailingLate(svc.Running(), s.data.Now)
 	s.endSpoiling(svc, svc.Stable().GetBuild()) // A build may have succeeded without the canaries.
 	for _, round := range slices.Clone(svc.CanaryRounds) {
 		for _, side := range round.Sides {
@@ -180,13 +177,8 @@ func (s *State) startCanaryRound(svc *Service, start *api.StartCanaryRound) erro
 		}
 		next := s.newSide(svc, round, release, side.Hosts, first.PassedRelease)
 		next.Run.Trial, next.Run.Round, next.Run.Control = start.Trial, trial.GetNumber(), side.Control
-		next.Run.LongBakeMs = svc.LongBakeFor(next.Run)
-		next.BakeMs = max(next.BakeMs, next.Run.LongBakeMs)
 		if inTrial := start.Trial != "" || len(start.Sides) > 1; inTrial && svc.OpenRound(next.Run) == nil {
 			return reject(Conflict, "commit %s has no open round with that build", fleet.Short(start.Trial))
-		}
-		if err := svc.rejectAwaited(svc.runAwaits(next.Run)); err != nil {
-			return err
 		}
 		round.Sides = append(round.Sides, next)
 	}
@@ -351,7 +343,7 @@ func (s *State) judgeHosts(svc *Service, round *api.CanaryRound, end *api.EndCan
 				s.beginIncident(svc, api.Incident_KIND_PROGRAMS, run.Reason, s.RegionsOf(s.HostsNamed(run.Hosts)), run.Hosts)
 			}
 		case api.CanaryRun_RESULT_FAILED:
-			passedThere := func(build string) bool { return svc.hasPassedTestOf(run, build) }
+			passedThere := func(build string) bool { return svc.standing(build, run.Settings).PassedIn(run.Regions...) }
 			sameBytes, trial := run.Commit == "" || passedThere(run.Build), svc.OpenRound(run)
 			if run.HadPassed = sameBytes || run.Control && trial != nil && passedThere(trial.Control.EarlierBuild); !run.HadPassed || cured {
 				continue
@@ -387,7 +379,6 @@ func (s *State) cancelRound(svc *Service, round *api.CanaryRound, reason string)
 // recordRound writes the endings of a round's runs, and frees its groups. No other function writes one.
 func (s *State) recordRound(svc *Service, round *api.CanaryRound, runs []*api.CanaryRun) {
 	svc.CanaryRounds = slices.DeleteFunc(svc.CanaryRounds, func(r *api.CanaryRound) bool { return r == round })
-	svc.deferBorrowed(round, runs)
 	for _, number := range round.Groups {
 		g := svc.CanaryGroups[number-1]
 		g.PassedRelease, g.Freed = "", s.data.Now

@@ -31,6 +31,3 @@ type Stamped interface{ Now() *api.Stamp }
 func (c *Clock) Follow(boot time.Duration, s Stamped) {
 	c.offset = fleet.Millis(s.Now().GetFleetMs()) - boot
 }
-
-// Advance adds time that is known to have passed on the last leader's clock.
-func (c *Clock) Advance(by time.Duration) { c.offset += by }

@@ -41,21 +41,6 @@ func (svc *Service) indexCommits() {
 	}
 }
 
-// indexNewCommits relies on commits being added only at the end, and keeping their ids.
-func (svc *Service) indexNewCommits() {
-	known := len(svc.Commits)
-	for known > 0 && svc.seqOf[svc.Commits[known-1].Id] != svc.Commits[known-1].Seq {
-		known--
-	}
-	if known == 0 || len(svc.seqOf) > 2*len(svc.Commits) {
-		svc.indexCommits()
-		return
-	}
-	for _, c := range svc.Commits[known:] {
-		svc.seqOf[c.Id] = c.Seq
-	}
-}
-
 // FindCommit returns the commit whose id starts with prefix, or the merge commit that brought it in.
 func (svc *Service) FindCommit(prefix string) (*api.Commit, error) {
 	search := search[*api.Commit]{what: "commit", prefix: prefix}
@@ -85,9 +70,6 @@ func (svc *Service) Shippable(c *api.Commit) bool {
 func (svc *Service) MayPrefetch(c *api.Commit) bool {
 	e := svc.line.Entry(c)
 	if e == nil || !e.MayShip() || svc.BelowFloor(c) || svc.Build(buildOf(c)) == nil || svc.Barred(buildOf(c)) != nil {
-		return false
-	}
-	if svc.Awaits(e) != nil || svc.lacksMergedPin(c) {
 		return false
 	}
 	// A commit on top of a culprit that is about to be reverted would only expose more hosts to the fault.
@@ -127,27 +109,17 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 	switch {
 	case seen.After != svc.Head:
 		return reject(Conflict, "the newest commit of %s is %q, not %q", svc.Name(), svc.Head, seen.After)
-	case seen.IfEpoch != 0 && seen.IfEpoch != svc.Goal.GetEpoch():
-		return reject(Conflict, "the goal of %s has changed since its branch was read", svc.Name())
-	case seen.FileVersion != nil && *seen.FileVersion != svc.FileVersion:
-		return reject(Conflict, "the file of %s has changed while its branch was being read", svc.Name())
-	case len(seen.Commits) > 0 && len(svc.Queue())+len(seen.Commits) > maxQueuedCommits && !seen.Rewritten && svc.mayShipAsItIs():
+	case len(svc.Queue())+len(seen.Commits) > maxQueuedCommits && !seen.Rewritten && svc.mayShipAsItIs():
 		return reject(Conflict, "%s has %d commits waiting: more are taken when some have shipped",
 			svc.Name(), len(svc.Queue()))
 	case slices.ContainsFunc(seen.Commits, func(c *api.Commit) bool { return improperID(c.Id) }):
 		return reject(Invalid, "a commit has no proper id")
 	}
 
-	svc.HeadOfOtherBranch = false
-	svc.takeOrder(seen.InOrder)
-	s.noteMergedPins(svc, seen)
 	if seen.Rewritten {
 		fork := svc.CommitByID(seen.Fork)
-		parent := fork.GetId()
 		for _, c := range svc.Commits {
-			if !c.Dropped && c.Seq > fork.GetSeq() {
-				c.Dropped, c.DroppedFrom, parent = true, parent, c.Id
-			}
+			c.Dropped = c.Dropped || c.Seq > fork.GetSeq()
 		}
 		svc.Head, svc.Next = seen.Fork, nil
 		svc.forgetDroppedReverts()
@@ -156,13 +128,12 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 		svc.indexCommits()
 	}
 	seq, published := at(svc.Commits, len(svc.Commits)-1).GetSeq(), svc.publishedForDropped()
-	needsProbe := svc.mayProbe() && svc.line.NeedsProbe(svc.branch.BadShare)
 	for _, c := range seen.Commits {
 		seq++
 		svc.Commits = append(svc.Commits, &api.Commit{
 			Id: c.Id, Seq: seq, Seen: s.data.Now, Merged: c.Merged[:min(len(c.Merged), maxMergedCommits)],
 			Subject: fleet.Line(c.Subject, maxSubjectBytes), Author: fleet.Line(c.Author, maxSubjectBytes),
-			Ignored: c.Ignored, Reverts: c.Reverts[:min(len(c.Reverts), maxMergedCommits)], InOrder: c.InOrder, NeedsProbe: needsProbe && len(c.Reverts) == 0,
+			Ignored: c.Ignored, Reverts: c.Reverts[:min(len(c.Reverts), maxMergedCommits)], InOrder: c.InOrder,
 			DependsOn: slices.DeleteFunc(slices.Clone(c.DependsOn[:min(len(c.DependsOn), maxNamedCommits)]), improperID),
 		})
 		for _, merged := range c.MergedCommits[:min(len(c.MergedCommits), maxNamedCommits)] {
@@ -172,7 +143,6 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 			})
 		}
 		svc.Commit(seq).Results = slices.Clone(published[c.Id])
-		svc.Commit(seq).HoldOrder = proto.CloneOf(svc.CommitByID(c.Id).GetHoldOrder()) // A force push may have queued it again.
 		svc.Head, svc.seqOf[c.Id] = c.Id, seq
 		svc.recogniseProposals(svc.Commit(seq))
 		s.noteReverts(svc, svc.Commit(seq))
@@ -191,22 +161,8 @@ func (svc *Service) mayShipAsItIs() bool {
 	return head != nil && head.MayShip() && head.Fault == nil && !(svc.BuildsElsewhere() && head.Status == judge.Unbuilt)
 }
 
+// finishCommit records one attempt at a job.
 func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommitRequest) error {
-	if len(done.Pushed) > 0 {
-		return s.takePushedJob(svc, done)
-	}
-	if fleet.IsPinJob(done.Job) {
-		return s.finishPinJob(svc, builder, done)
-	}
-	whole, err := s.gatherParts(svc, builder, done)
-	if whole == nil {
-		return err
-	}
-	return s.finishJob(svc, builder, whole)
-}
-
-// finishJob records one attempt at a job.
-func (s *State) finishJob(svc *Service, builder string, done *api.FinishCommitRequest) error {
 	c := svc.CommitByID(done.Commit)
 	_, ofRound := judge.CommitOf(done.Job)
 	switch {
@@ -218,14 +174,6 @@ func (s *State) finishJob(svc *Service, builder string, done *api.FinishCommitRe
 		return reject(NotFound, "build %s is not registered", fleet.Short(done.Build))
 	case done.ControlBuild != "" && svc.Build(done.ControlBuild) == nil:
 		return reject(NotFound, "build %s is not registered", fleet.Short(done.ControlBuild))
-	case done.Incremental && svc.AuditFailure != "":
-		svc.requeue(c) // It began before the audit failed.
-		return nil
-	case judge.IsProbe(done.Job):
-		if _, wanted := svc.WantedJob(done.Job); wanted {
-			s.finishProbe(svc, c, builder, done)
-		}
-		return nil
 	case ofRound:
 		if job, wanted := svc.WantedJob(done.Job); wanted {
 			s.finishRoundBuilds(svc, job, builder, done)
@@ -239,7 +187,6 @@ func (s *State) finishJob(svc *Service, builder string, done *api.FinishCommitRe
 	c.Results = withResult(c.Results, &api.BuildResult{
 		Without: done.Without, Builder: builder, Ended: s.data.Now, TookMs: done.TookMs, Build: done.Build,
 		Failure: fleet.Clip(done.Failure, maxFailureBytes), BuiltFrom: fleet.Line(done.BuiltFrom, maxSubjectBytes), Conflicts: done.Conflicts,
-		Incremental:   done.Incremental,
 		ConflictsWith: slices.DeleteFunc(slices.Clone(done.Without), func(id string) bool { return !slices.Contains(done.ConflictsWith, id) }),
 	})
 	if done.Build == "" {
@@ -283,7 +230,7 @@ func (svc *Service) startAfresh(c *api.Commit) {
 	if svc.heldBack(c.Build) && svc.Barred(c.Build) == nil {
 		svc.forgetCanaryRuns(c.Build)
 	}
-	c.Results, c.Revert, c.Trial, c.PossibleFixes, c.Probe = nil, nil, nil, nil, nil
+	c.Results, c.Revert, c.Trial, c.PossibleFixes = nil, nil, nil, nil
 	svc.requeue(c)
 }
 
@@ -300,20 +247,11 @@ func (s *State) sourceChanged(svc *Service, next *api.Source) {
 	if next == nil {
 		svc.UnreadSinceMs = 0 // There is no branch to read.
 	}
-	svc.CiBuildsTrees = svc.CiBuildsTrees && fleet.MayPush(next)
 	if next.GetBuildCommand() == "" {
 		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs) // No builder could show that any more.
 	}
-	svc.AuditFailure = ""
-	svc.forgetPartsOfOtherRecipe(next)
-	svc.buildForNewProcessors(next)
-	mayBuildOtherwise := next.GetBuildCommand() != "" && !differOnlyInOrder(svc.Spec.Source, next)
 	for _, e := range svc.line {
-		if !slices.Equal(svc.Spec.Source.GetInOrder(), next.GetInOrder()) {
-			e.OrderUnknown = len(next.GetInOrder()) > 0
-			e.InOrder = e.InOrder && e.OrderUnknown
-		}
-		if e.Waits && svc.worthRebuilding(e.Commit) && mayBuildOtherwise {
+		if e.Waits && svc.worthRebuilding(e.Commit) && next.GetBuildCommand() != "" {
 			svc.startAfresh(e.Commit)
 		}
 	}
@@ -323,12 +261,6 @@ func (s *State) sourceChanged(svc *Service, next *api.Source) {
 		}
 		c.Ignored, svc.ShippedSeq = false, min(svc.ShippedSeq, c.Seq-1)
 	}
-}
-
-func differOnlyInOrder(old, next *api.Source) bool {
-	next = proto.CloneOf(next)
-	next.InOrder = old.GetInOrder()
-	return proto.Equal(withoutForge(old), withoutForge(next))
 }
 
 func (s *State) rebuild(svc *Service, by string, req *api.RebuildRequest) error {
@@ -355,11 +287,7 @@ func (s *State) rebuild(svc *Service, by string, req *api.RebuildRequest) error 
 // It is also so for a build that is needed and cannot ship: the only copy may have been lost, or its source was not pushed.
 func (svc *Service) MayBuild(c *api.Commit) bool {
 	switch e := svc.line.Entry(c); {
-	case e == nil || e.Urgency == judge.Needless:
-		return false
-	case !svc.CanAskForBuilds():
-		return svc.mayTestCI(e)
-	case e.OnTrial, svc.BuildsElsewhere() && !svc.worthABranch(e):
+	case e == nil || e.Urgency == judge.Needless || e.OnTrial || svc.BuildsElsewhere():
 		return false
 	case e.Status == judge.BuildFailed:
 		// One failure may be an accident, which would hide the fix if the commit is one.
@@ -373,33 +301,25 @@ func (svc *Service) MayBuild(c *api.Commit) bool {
 
 // MustPush reports whether an entry could ship if a builder pushed its source, as the last one failed to.
 func (svc *Service) MustPush(e *judge.Entry) bool {
-	return e.MayShip() && e.Status >= judge.Untried && Unpushed(e) && svc.MayHold()
+	return e.MayShip() && e.Status >= judge.Untried && Unpushed(e) && fleet.HoldsCommits(svc.Spec.Source)
 }
 
 // NeedsBuilder reports whether a builder may take a job.
 func (svc *Service) NeedsBuilder(job judge.Job) bool {
-	if job.IsProbe {
-		return job.Probed.Status == judge.Unbuilt
-	} else if job.Round == nil {
+	if job.Round == nil {
 		return svc.MayBuild(job.Commit)
 	}
 	lacksBuild := func(side *api.Round_Side) bool {
 		return side.Result == api.CanaryRun_RESULT_UNSPECIFIED && svc.Build(side.Build).GetReady() == nil
 	}
-	if svc.BuildsElsewhere() {
-		return job.Round.Built == nil
-	}
-	return lacksBuild(job.Round.Suspect) || lacksBuild(job.Round.Control)
+	return !svc.BuildsElsewhere() && (lacksBuild(job.Round.Suspect) || lacksBuild(job.Round.Control))
 }
 
 // Job returns the job with an id, unless its tree or its round is no longer wanted.
 func (svc *Service) Job(id string) (job judge.Job, found bool) {
-	id, _ = fleet.SplitJob(id)
 	commit, ofRound := judge.CommitOf(id)
 	if e := svc.line.Entry(svc.CommitByID(commit)); ofRound {
 		job, found = e.RoundJob()
-	} else if judge.IsProbe(id) {
-		job, found = e.ProbeJob()
 	} else if e != nil {
 		job, found = e.Job(), true
 	}
@@ -431,11 +351,7 @@ func (svc *Service) BuildJob(job judge.Job) *api.ClaimCommitResponse {
 		claim.Tree, claim.Control, claim.ControlLeaveOut = round.Suspect.Tree, round.Control.Tree.Commit, changes(round.Control.Tree)
 		claim.PublishControl = round.OnHosts
 	}
-	if job.IsProbe {
-		claim.Tree, claim.Probe = svc.probeOf(job.Entry)
-	}
 	claim.Tree, claim.LeaveOut = proto.CloneOf(claim.Tree), changes(claim.Tree)
-	svc.limitReuse(claim, job)
 	return claim
 }
 
@@ -471,9 +387,6 @@ func (s *State) depart(svc *Service, pick *api.Pick) (*api.Rollout, error) {
 func (svc *Service) checkPick(pick *api.Pick, fit func(*api.Commit) bool) error {
 	if svc.FrozenBecause != "" {
 		return reject(Conflict, "%s is frozen (%s)", svc.Name(), svc.FrozenBecause)
-	}
-	if pin := svc.PinHoldingTrain(); pin != nil {
-		return reject(Conflict, "%s is pinned to %s (%s), and no commit may replace that", svc.Name(), fleet.DescribePinned(pin), pin.Order.Reason)
 	}
 	if !fit(svc.Commit(pick.Seq)) {
 		return reject(Conflict, "commit number %d of %s is shipped, dropped, barred or not ready", pick.Seq, svc.Name())

@@ -40,7 +40,7 @@ func (svc *Service) nameCommitOf(release *api.Release) {
 		return
 	}
 	for _, r := range slices.Backward(svc.Rollouts) {
-		if earlier := r.Release; earlier.Build == release.Build && earlier.Commit != "" && earlier.Ref == "" {
+		if earlier := r.Release; earlier.Build == release.Build && earlier.Commit != "" {
 			release.Commit, release.Without, release.BuiltFrom = earlier.Commit, earlier.Without, earlier.BuiltFrom
 			return
 		}
@@ -60,7 +60,7 @@ func (r Contents) Has(c *api.Commit) bool {
 		return r.isBuildOf(c)
 	}
 	revert := r.svc.CommitByID(c.RevertedBy)
-	return !r.hasDroppedRevertOf(c) && (revert == nil || revert.Seq > r.tip.Seq || slices.Contains(r.release.Without, revert.Id))
+	return !r.hasDroppedRevertOf(c) && (revert == nil || revert.Seq > r.tip.Seq)
 }
 
 // hasDroppedRevertOf reports whether the release has a revert that a force push has dropped, and that is no longer noted on the commit.
@@ -75,16 +75,5 @@ func (r Contents) hasDroppedRevertOf(c *api.Commit) bool {
 
 // reaches reports whether a commit is the tip, or is known to be one of its ancestors.
 func (r Contents) reaches(c *api.Commit) bool {
-	return c.Id == r.tip.Id || !c.Dropped && (c.Seq < r.tip.Seq || c.Seq <= r.svc.nearestOnBranch(r.tip).GetSeq())
-}
-
-// nearestOnBranch returns a commit or its nearest ancestor that is not dropped, or nil. A force push may have queued that again, after it.
-func (svc *Service) nearestOnBranch(c *api.Commit) *api.Commit {
-	for range svc.Commits {
-		if !c.GetDropped() {
-			return c
-		}
-		c = svc.CommitByID(c.DroppedFrom)
-	}
-	return nil
+	return c.Id == r.tip.Id || c.Seq < r.tip.Seq && !c.Dropped
 }

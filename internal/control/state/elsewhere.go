@@ -1,7 +1,6 @@
 package state
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -9,9 +8,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// A source without a build command gets its builds from the team's own CI. They come in any order or never. Unless that CI also builds
-// the trees that Fleetwave asks for (pushedjobs.go), the nearest earlier commit that has a build serves as a commit's parent, and no
-// commit is held or reverted.
+// A source without a build command gets its builds from the team's own CI. They come in any order or never, and Fleetwave
+// cannot ask for one. So the nearest earlier commit that has a build serves as a commit's parent, and no commit is
+// held or reverted, since that takes new builds.
 
 // lostAfter is how long a published build must have been in no store before other bytes may take its place.
 const lostAfter = time.Minute
@@ -40,7 +39,7 @@ func (s *State) commitToPublish(svc *Service, prefix, build string) (*api.Commit
 	has := svc.publishedFor(c)
 	b := svc.Build(has)
 	lost := b != nil && !held(b) && s.now() > fleet.Millis(max(b.Registered.FleetMs, b.Lost.GetFleetMs()))+lostAfter
-	if has != "" && has != build && !slices.Contains(svc.StoredAs(has), build) && !lost {
+	if has != "" && has != build && !lost {
 		return nil, reject(Conflict, "commit %[1]s already has the build %[2]s, and keeps it. If that build has failed, "+
 			"`fleetwave rebuild %[1]s` lets you publish another. If every store has lost it, try again in a minute", fleet.Short(c.Id), fleet.Short(has))
 	}
@@ -68,24 +67,20 @@ func (svc *Service) publishedForDropped() map[string][]*api.BuildResult {
 
 // publish records the result of a CI job. It takes the place of any earlier one, since only a failure or a lost build can be replaced.
 func (s *State) publish(svc *Service, by string, req *api.PublishRequest) error {
+	c, err := s.commitToPublish(svc, req.Commit, req.Build)
 	switch {
-	case len(req.Variants) > 0:
-		return s.publishVariants(svc, by, req)
+	case err != nil:
+		return err
 	case (req.Build == "") == (req.Failure == ""):
 		return reject(Invalid, "give either the build or the failure")
 	case req.Build != "" && svc.Build(req.Build) == nil:
 		return reject(NotFound, "build %s is not registered", fleet.Short(req.Build))
-	case svc.PushedJob(req.Commit) != nil:
-		return s.publishForTree(svc, by, req)
+	case req.Build != "" && req.Build == svc.publishedFor(c):
+		return nil
 	}
-	c, err := s.commitToPublish(svc, req.Commit, req.Build)
-	if err != nil || req.Build != "" && req.Build == svc.publishedFor(c) {
-		return err
-	}
-	c.Results = slices.DeleteFunc(c.Results, func(r *api.BuildResult) bool { return len(r.Without) == 0 })
-	c.Results = withResult(c.Results, &api.BuildResult{
+	c.Results = []*api.BuildResult{{
 		Builder: by, Ended: s.data.Now, TookMs: s.data.Now.FleetMs - c.Seen.FleetMs, Build: req.Build, Failure: fleet.Clip(req.Failure, maxFailureBytes),
-	})
+	}}
 	if req.Build == "" {
 		s.recordRoutine(by, "published that commit %s of %s does not build", fleet.Short(c.Id), svc.Name())
 	} else {

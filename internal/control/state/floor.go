@@ -125,9 +125,6 @@ func (svc *Service) obsoleteBecause(stage int, release *api.Release) (reasons []
 	for _, region := range svc.untriedRegionsOfFailures(release) {
 		reasons = append(reasons, fmt.Sprintf("its build has since failed on canaries in %s, where it has never passed", region))
 	}
-	if release.Sequence <= svc.UnauditedThrough {
-		reasons = append(reasons, "an incremental build has failed its audit, and a clean one is to follow")
-	}
 	offered, running := svc.ContentsOf(release), svc.ContentsOf(stable)
 	if release.Commit == "" && offered.tip == nil {
 		return reasons

@@ -5,11 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/members"
-	"github.com/fleetwave/fleetwave/internal/control/orders"
 	"github.com/fleetwave/fleetwave/internal/control/schema"
 )
 
@@ -20,10 +16,14 @@ func Load(data *api.Snapshot) *State {
 	if data.Index == 0 {
 		data.Format, data.Now, data.MemberList = format, cmp.Or(data.Now, &api.Stamp{}), cmp.Or(data.MemberList, &api.MemberList{})
 	}
-	s := &State{data: data, orders: orders.Open(data), services: map[string]*Service{}, underived: map[string]bool{}}
-	s.Registry = members.Load(data, forMembers{s})
+	s := &State{
+		data: data, directory: newDirectory(data.Nodes), revoked: newRevocations(data),
+		services: map[string]*Service{}, underived: map[string]bool{},
+	}
+	data.Nodes = nil
+	s.indexReceipts()
 	for _, record := range data.Services {
-		s.follow(record, everyField)
+		s.follow(record, true)
 	}
 	return s
 }
@@ -31,34 +31,46 @@ func Load(data *api.Snapshot) *State {
 // Data returns the state's own messages, but for the nodes. Only package schema may change them, and Follow must then be told.
 func (s *State) Data() *api.Snapshot { return s.data }
 
+// NodesSince returns the nodes that have changed since the state had this serial, in order of version.
+func (s *State) NodesSince(serial uint64) []*api.Node { return s.nodesSince(serial) }
+
 // Follow takes up the changes that have been made to Data.
 func (s *State) Follow(changed schema.Changed) {
-	s.editMembers().Follow(changed)
+	for _, n := range changed.Nodes {
+		s.put(n)
+	}
+	if slices.Contains(changed.Fleet, "member_list") || slices.Contains(changed.Fleet, "key_records") {
+		s.revoked = newRevocations(s.data)
+	}
 	if slices.Contains(changed.Fleet, "receipts") {
-		s.orders = orders.Open(s.data)
+		s.indexReceipts()
 	}
 	for name, fields := range changed.Services {
 		if record := schema.Service(s.data, name); record != nil {
-			isNew := s.services[name] == nil
-			s.follow(record, func(field protoreflect.Name) bool { return isNew || slices.Contains(fields, field) })
+			s.follow(record, slices.Contains(fields, "spec"))
 			s.Members(s.services[name]) // A new leader would otherwise have to go through all hosts for each service.
 		} else {
 			delete(s.services, name)
 			delete(s.underived, name)
-			s.inOrder = nil
 		}
 	}
 }
 
-func (s *State) follow(record *api.ServiceRecord, changed func(field protoreflect.Name) bool) {
+func (s *State) follow(record *api.ServiceRecord, newSpec bool) {
 	name := record.GetSpec().GetName()
 	svc := cmp.Or(s.services[name], &Service{})
 	svc.ServiceRecord, s.services[name], s.underived[name] = record, svc, true
-	if changed("spec") {
+	if newSpec {
 		svc.forgetMembers()
 	}
-	svc.index(changed)
-	s.noteRecent(svc)
+	svc.index()
+}
+
+func (s *State) indexReceipts() {
+	s.receipts = make(map[receiptKey]*api.OrderReceipt, len(s.data.Receipts))
+	for _, r := range s.data.Receipts {
+		s.receipts[receiptKey{r.By, r.Key}] = r
+	}
 }
 
 // Derive works out what the rules make of the records that have changed, such as the suspects and the agendas.
@@ -72,7 +84,7 @@ func (s *State) Derive() {
 // Fork returns a copy to which commands can be applied without affecting the original.
 func (s *State) Fork() *State {
 	fork := Load(schema.Copy(s.data))
-	fork.Registry = members.Fork(s.Registry, fork.data, forMembers{fork})
+	fork.directory = s.directory.clone()
 	for name, svc := range fork.services {
 		svc.copyMembersOf(s.services[name])
 	}
@@ -87,5 +99,3 @@ func (svc *Service) copyMembersOf(other *Service) {
 		svc.selected = append(svc.selected, hosts.Clone())
 	}
 }
-
-func everyField(protoreflect.Name) bool { return true }

@@ -21,9 +21,8 @@ func (s *State) freeze(svc *Service, by, reason string) error {
 
 func (s *State) thaw(svc *Service, by string, order *api.ServiceOrder) error {
 	hotfix, replacing := svc.hotfix(), ""
-	stopped := svc.FrozenBecause != "" || svc.KeptHotfix() != nil
 	switch {
-	case !stopped || hotfix == nil:
+	case svc.FrozenBecause == "" || hotfix == nil:
 	case order.GetReplaceHotfix():
 		replacing = ", letting commits replace build " + fleet.Short(hotfix.Build)
 		svc.startFloor() // The fix may have been merged just now, and no commit from before it may ship.
@@ -31,17 +30,12 @@ func (s *State) thaw(svc *Service, by string, order *api.ServiceOrder) error {
 		return reject(Conflict, "build %s of %s was shipped by hand and is no commit's, so the next commit would replace it: "+
 			"once its fix is merged, or if it is not needed, run `fleetwave thaw %[2]s --replace-hotfix`", fleet.Short(hotfix.Build), svc.Name())
 	}
-	if stopped {
+	if svc.FrozenBecause != "" {
 		svc.ThawedSeq = at(svc.Commits, len(svc.Commits)-1).GetSeq()
 		s.settleFloor(svc)
 	}
 	svc.FrozenBecause = ""
-	for _, pin := range svc.wholePins() {
-		if order.GetReplaceHotfix() && pin.Kind == api.Pin_KIND_SHIPPED {
-			s.endPin(svc, pin, by, api.PinEnding_CAUSE_ORDER, by+" let commits replace it")
-		}
-	}
-	s.record(by, "thawed %s%s%s", svc.Name(), replacing, fleet.Suffix(": ", order.GetReason()))
+	s.record(by, "thawed %s%s%s", svc.Name(), replacing, suffix(": ", order.GetReason()))
 	return nil
 }
 

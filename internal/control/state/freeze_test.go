@@ -46,21 +46,3 @@ func TestABuildThatIsShippedByItsIdKeepsItsCommit(t *testing.T) {
 	}
 	l.Must(thawOf(false))
 }
-
-func TestOnlyAHotfixThatIsLiveKeepsCommitsBack(t *testing.T) {
-	l := New(t, 1, nil)
-	shipCommit(l, "base")
-	l.Must(&api.Command{By: "ann", Kind: &api.Command_Steer{
-		Steer: &api.SteerRequest{Rollout: opened(l, "aborted"), Action: api.SteerRequest_ACTION_ABORT},
-	}})
-	shipCommit(l, "next")
-	shipped(l, "hotfix")
-	shipped(l, "second-hotfix")
-	l.Merge("later")
-	l.Built("later")
-	rejected(l, &api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: l.Svc().CommitByID("later").Seq}}}, "shipped by hand")
-	rejected(l, thawOf(false), "--replace-hotfix")
-	if l.Must(thawOf(true)); l.Svc().KeptHotfix() != nil {
-		t.Error("commits still wait")
-	}
-}

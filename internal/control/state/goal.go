@@ -7,26 +7,20 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/orders"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // refresh must follow every change to a service. It is the only place where a goal is replaced, so a different goal
 // always gets a higher epoch.
 func (s *State) refresh(svc *Service) {
-	s.markChanged(svc)
-	svc.deriveBundles()
+	svc.ChangedIndex = s.data.Index
 	s.keepAgedReleases(svc)
 	svc.trimGoodReleases()
 	svc.passIgnored()
 	s.tidyCanaries(svc)
-	s.tidyPins(svc)
 	svc.forgetOldRecords()
 	svc.deriveLine()
 	if raised := s.raiseFloor(svc); s.endIdleRounds(svc) || raised {
-		svc.deriveLine()
-	}
-	if s.barConvicted(svc) {
 		svc.deriveLine()
 	}
 	svc.showLine()
@@ -35,12 +29,9 @@ func (s *State) refresh(svc *Service) {
 	if !svc.MayPrefetch(svc.Commit(svc.Next.GetSeq())) {
 		svc.Next = nil
 	}
-	s.forgetIdlePartialJobs(svc)
 	s.forgetOldBuilds(svc)
 
 	goal := svc.deriveGoal()
-	svc.limitToSingleRun(goal)
-	goal.Bundles = s.Bundles(svc, goal)
 	goal.Epoch = svc.Goal.GetEpoch()
 	goal.UnchangedSince = svc.Goal.GetUnchangedSince()
 	goal.Reissued = svc.Goal.GetReissued()
@@ -61,10 +52,10 @@ func (s *State) refresh(svc *Service) {
 func (svc *Service) deriveGoal() *api.Goal {
 	return &api.Goal{
 		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
-		Assignments: append(svc.drainAssignments(), svc.assignments()...), Stable: svc.StableIn(svc.lastStage()), Fallback: svc.safeFallbackIn(svc.lastStage()),
+		Assignments: svc.assignments(), Stable: svc.StableIn(svc.lastStage()), Fallback: svc.safeFallbackIn(svc.lastStage()),
 		Stage: svc.prefetches(), Withdrawn: slices.Clone(svc.Withdrawn), Traffic: svc.trafficPolicy(), UpcomingSecrets: svc.upcomingSecrets(),
 		OlderGood:        svc.olderGoodIn(svc.lastStage(), svc.StableIn(svc.lastStage())),
-		StopFirstThrough: svc.StopFirstThrough, Deferral: svc.deferral(), Blameless: svc.stillBlameless(),
+		StopFirstThrough: svc.StopFirstThrough,
 	}
 }
 
@@ -76,7 +67,7 @@ func (svc *Service) trafficPolicy() *api.TrafficPolicy {
 // assignments lists the hosts that are to run something other than the stable release. Every policy that moves hosts
 // adds its assignments here. Which permits must run out first, and which hosts are sent the goal, follows from the list.
 func (svc *Service) assignments() []*api.Assignment {
-	assignments := append(svc.pinAssignments(), svc.canaryAssignments()...)
+	assignments := svc.canaryAssignments()
 	for stage := range svc.lastStage() + 1 {
 		assignments = append(assignments, svc.turnAssignments(stage)...)
 		if r := svc.Running(); len(r.GetWaves()) > 0 && int(r.StageIndex) == stage {
@@ -95,10 +86,9 @@ func (svc *Service) assignments() []*api.Assignment {
 // prefetches lists the builds that every member should fetch, most urgent first. The base of each is the build that hosts
 // will hold just before it.
 func (svc *Service) prefetches() (prefetches []*api.Stage) {
-	priority := api.Stage_PRIORITY_UNSPECIFIED
 	add := func(build string, size int64, base *api.Release) {
 		if build != "" && !slices.ContainsFunc(prefetches, func(s *api.Stage) bool { return s.Build == build }) {
-			prefetches = append(prefetches, newPrefetch(build, size, base.GetBuild(), priority))
+			prefetches = append(prefetches, newPrefetch(build, size, base.GetBuild()))
 		}
 	}
 	candidate, stable, next := svc.Running().GetRelease(), svc.Stable(), svc.NextBuild()
@@ -107,7 +97,6 @@ func (svc *Service) prefetches() (prefetches []*api.Stage) {
 	}
 	add(candidate.GetBuild(), candidate.GetSizeBytes(), stable)
 	add(stable.GetBuild(), stable.GetSizeBytes(), svc.fallback())
-	priority = api.Stage_PRIORITY_NEXT
 	add(next.GetId(), next.GetSizeBytes(), cmp.Or(candidate, stable))
 	// Every member keeps the builds that are on their way through the stages, so that none crosses a link a second time.
 	var before *api.Release
@@ -118,11 +107,11 @@ func (svc *Service) prefetches() (prefetches []*api.Stage) {
 	return prefetches
 }
 
-func newPrefetch(build string, size int64, base string, priority api.Stage_Priority) *api.Stage {
+func newPrefetch(build string, size int64, base string) *api.Stage {
 	if base == build {
 		base = ""
 	}
-	return &api.Stage{Build: build, SizeBytes: size, Base: base, Priority: priority}
+	return &api.Stage{Build: build, SizeBytes: size, Base: base}
 }
 
 // GoalView returns the goal as the public API shows it.
@@ -147,8 +136,7 @@ func Bookkeeping(cmd *api.Command) bool {
 	case *api.Command_RegisterBuild, *api.Command_BuildStored, *api.Command_RecoverBuild, *api.Command_ObserveCommits, *api.Command_FinishCommit,
 		*api.Command_Rebuild, *api.Command_Publish, *api.Command_PrefetchNext, *api.Command_Freeze, *api.Command_Thaw, *api.Command_LiftBar,
 		*api.Command_Notified, *api.Command_BranchRead, *api.Command_Approve, *api.Command_FinishRevert, *api.Command_ForgeReport,
-		*api.Command_SettleEnding, *api.Command_BeginRound, *api.Command_HoldCommit, *api.Command_FreeCommit, *api.Command_Resolve,
-		*api.Command_NoteLives:
+		*api.Command_SettleEnding, *api.Command_BeginRound, *api.Command_HoldCommit, *api.Command_FreeCommit:
 		return true
 	}
 	return false
@@ -167,19 +155,16 @@ func (s *State) TakesAway(cmd *api.Command) (revoked []fleet.Scope, withdrawn []
 	if _, repeated := s.Answered(cmd); svc == nil || repeated || Bookkeeping(cmd) {
 		return nil, nil
 	}
-	if cmd.GetSucceed() != nil && svc.RunsOnce() {
-		return nil, nil // The ticket has been used, so the permits are good for nothing.
-	}
 	scratch := svc.copyFor(cmd)
 	dryRun := &State{
 		data: &api.Snapshot{
 			Now: s.data.Now, MemberList: s.data.MemberList, Secrets: s.data.Secrets,
 			Services: []*api.ServiceRecord{scratch.ServiceRecord},
 		},
-		Registry: s.Registry,
-		services: map[string]*Service{cmd.Service: scratch},
+		directory: s.directory,
+		revoked:   s.revoked,
+		services:  map[string]*Service{cmd.Service: scratch},
 	}
-	dryRun.orders = orders.Open(dryRun.data)
 	dryRun.advanceClock(cmd.At)
 	dryRun.changeService(cmd) // If it is rejected, the copy gets no goal.
 	if scratch.Goal == nil {
@@ -198,9 +183,8 @@ func (s *State) TakesAway(cmd *api.Command) (revoked []fleet.Scope, withdrawn []
 // that shipped long ago.
 func (svc *Service) copyFor(cmd *api.Command) *Service {
 	shallow := fleet.ShallowCopy(svc.ServiceRecord)
-	shallow.Rollouts, shallow.CanaryRuns, shallow.Goal, shallow.Delivery = nil, nil, nil, nil
-	undoes := cmd.GetRollback() != nil || cmd.GetKeep() != nil || cmd.GetFinishAudit() != nil || cmd.GetFollowRollback() != nil
-	if mayWithdraw := undoes || svc.Running().GetStageIndex() > 0; !mayWithdraw && cmd.GetApplyService() == nil {
+	shallow.Rollouts, shallow.CanaryRuns, shallow.Goal = nil, nil, nil
+	if mayWithdraw := cmd.GetRollback() != nil || cmd.GetKeep() != nil || svc.Running().GetStageIndex() > 0; !mayWithdraw && cmd.GetApplyService() == nil {
 		shallow.Commits = svc.window()
 	}
 	record := proto.CloneOf(shallow)

@@ -6,7 +6,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// This file carries out operators' orders to hold a commit and to free one, and follows changes to source.in_order.
+// This file carries out operators' orders to hold a commit and to free one.
 
 // waitingEntry returns the entry of a commit that an order names, if it has yet to ship.
 func (svc *Service) waitingEntry(prefix string) (*judge.Entry, error) {
@@ -49,9 +49,6 @@ func (s *State) freeCommit(svc *Service, by string, order *api.CommitOrder) erro
 	switch reason := e.HoldReason(); {
 	case err != nil:
 		return err
-	case e.Awaited.GetReason() != api.Awaited_REASON_NOT_LIVE && (e.Hold == nil || e.HoldOrder.GetInherited()):
-		return reject(Conflict, "%s, and %s comes after that: run `fleetwave free %s --service %s`",
-			fleet.DescribeAwaited(e.Awaited), svc.Name(), fleet.Short(e.Awaited.Commit), e.Awaited.EarlierService)
 	case reason == api.Hold_REASON_UNSPECIFIED || reason == api.Hold_REASON_RETURNING:
 		return reject(Conflict, "commit %[1]s is not held: see `fleetwave where %[1]s`", fleet.Short(e.Id))
 	case reason == api.Hold_REASON_NEEDS && e.Status == judge.Conflicting:
@@ -62,27 +59,6 @@ func (s *State) freeCommit(svc *Service, by string, order *api.CommitOrder) erro
 	overtaken := e.Out && e.Hold.Reason != api.Hold_REASON_SUSPECT && e.Hold.Guard == api.Hold_GUARD_UNSPECIFIED
 	e.HoldOrder, e.Trial = nil, judge.Free(e.Trial, overtaken, by, svc.headSeq(), s.data.Now)
 	s.announceHold(svc, e.Commit, "freed")
-	s.record(by, "freed commit %s of %s%s", fleet.Short(e.Id), svc.Name(), fleet.Suffix(": ", order.Reason))
+	s.record(by, "freed commit %s of %s%s", fleet.Short(e.Id), svc.Name(), suffix(": ", order.Reason))
 	return nil
-}
-
-// maxOrderQuestions is how many commits a builder is asked about at once.
-const maxOrderQuestions = 200
-
-// OrderUnknown returns the oldest commits that were seen under another source.in_order.
-func (svc *Service) OrderUnknown() (changes []*api.Change) {
-	for _, e := range svc.line {
-		if e.OrderUnknown && len(changes) < maxOrderQuestions {
-			changes = append(changes, svc.Change(e.Commit))
-		}
-	}
-	return changes
-}
-
-func (svc *Service) takeOrder(inOrder map[string]bool) {
-	for id, ordered := range inOrder {
-		if e := svc.line.Entry(svc.CommitByID(id)); e != nil {
-			e.InOrder, e.OrderUnknown = ordered, false
-		}
-	}
 }

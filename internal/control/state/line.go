@@ -36,8 +36,6 @@ func (svc *Service) overtaken(c *api.Commit) bool {
 func (svc *Service) deriveLine() {
 	svc.next = svc.settingsWith(svc.waitingChanges())
 	svc.nextDigest = settingsDigest(svc.next)
-	svc.lateFault = svc.findLateFault()
-	svc.deriveObstacles()
 	svc.branch = svc.describeBranch()
 	review := judge.Judge(svc.branch)
 	svc.line, svc.agenda = review.Line, review.Agenda
@@ -49,11 +47,9 @@ func (svc *Service) describeBranch() *judge.Branch {
 	src := svc.Spec.Source
 	b := &judge.Branch{
 		ShippedSeq: svc.ShippedSeq, ThawedSeq: svc.ThawedSeq, Floor: svc.FloorSeq, Settings: svc.nextDigest,
-		MayHold: svc.MayHold(), MayRevert: svc.revertsCulprits(), RevertAfter: fleet.RevertAfter(src),
-		HasCanaries: svc.hasCanaries(), BuiltElsewhere: !svc.CanAskForBuilds(), Outage: svc.Incident(api.Incident_KIND_PROGRAMS) != nil,
-		MayProbe: svc.mayProbe(), BadShare: judge.BadShare(svc.Commits), ProbeEvidence: svc.probeEvidence, Remembered: svc.Commits,
-		LateFaultUpTo: svc.lateFault.upToSeq, PassedBrieflyUpTo: svc.lateFault.passedBrieflyUpTo, OutlastedUpTo: svc.outlastedUpTo(),
-		Evidence: svc.evidence, Find: svc.CommitByID, Live: svc.liveCommits(), KeptOffHosts: svc.RoundIsHeld,
+		MayHold: fleet.HoldsCommits(src), MayRevert: svc.revertsCulprits(), RevertAfter: fleet.RevertAfter(src),
+		HasCanaries: svc.hasCanaries(), BuiltElsewhere: svc.BuildsElsewhere(), Outage: svc.Incident(api.Incident_KIND_PROGRAMS) != nil,
+		Evidence: svc.evidence, Find: svc.CommitByID, Live: svc.liveCommits(),
 		Before: func(c *api.Commit) string { return svc.Change(c).Before },
 	}
 	first := at(svc.window(), 0).GetSeq()
@@ -88,17 +84,14 @@ func (svc *Service) hasCanaries() bool {
 // markNeeded says which builds the train and the search are waiting for. Those are kept, or else made again.
 func (svc *Service) markNeeded() {
 	svc.needed = map[*judge.Entry]bool{}
-	newest, newestInOrder := true, len(svc.obstacles) > 0
+	newest := true
 	for _, e := range slices.Backward(svc.line) {
 		if e.Urgency == judge.Blocking || newest && e.MayShip() || svc.WorthRetrying(e) {
 			svc.needed[e] = true
 		}
-		if newestInOrder && e.MayShip() && svc.Awaits(e) == nil {
-			svc.needed[e], newestInOrder = true, false
-		}
 		newest = newest && !e.MayShip()
 		switch {
-		case e.OnTrial && !svc.CanAskForBuilds() && !e.Fixed && e.Parent != nil:
+		case e.OnTrial && svc.BuildsElsewhere() && !e.Fixed && e.Parent != nil:
 			svc.needed[e], svc.needed[e.Parent] = true, true
 		case e.Status == judge.Barred && e.Fault == nil && !e.Out:
 			// It has failed in a rollout, so the train halves the commits before it.
@@ -162,9 +155,6 @@ func (svc *Service) runToShow(e *judge.Entry) *api.CanaryRun {
 	case e.Canaries.Last.GetCommit() != "":
 		return e.Canaries.Last
 	}
-	if probe := cmp.Or(e.Probed.Canaries.Running, e.Probed.Canaries.Last); probe != nil && e.Suspect() {
-		return probe
-	}
 	for _, run := range slices.Backward(svc.runsOf[buildOf(e.Commit)]) {
 		if run.Commit != "" && !run.Control {
 			return run
@@ -185,32 +175,15 @@ func (svc *Service) accusation(e *judge.Entry) (because string, provedBy []strin
 		return fmt.Sprintf("it is the likely culprit, though neither side was built anew: it %s: %s", fleet.Losses(t), t.LastLost.Suspect.Failure), nil
 	case e.Named:
 		return fmt.Sprintf("it %s: %s", fleet.Losses(t), t.LastLost.Suspect.Failure), t.LostOn
-	case len(e.BuildFailures) > 0 && !svc.CanAskForBuilds() && (e.Fault == nil || e.Fault.Status != judge.BuildFailed):
+	case len(e.BuildFailures) > 0 && svc.BuildsElsewhere() && (e.Fault == nil || e.Fault.Status != judge.BuildFailed):
 		return e.BuildFailures[0].Builder + " reported that its build failed", nil
 	case e.Status != judge.Barred || e.Parent == nil || e.Out && e.HoldOrder == nil:
 	case svc.Incident(api.Incident_KIND_PROGRAMS) != nil && e.CulpritBecause == "":
 	case e.Shipped != nil && e.Shipped.FleetMs < e.Bar.Made.FleetMs: // The bar is about a later commit with its bytes.
-	case svc.hasMoreThanItsParent(e):
 	case svc.parentOutdid(e.Parent, e.Bar):
 		return fmt.Sprintf("it is the likely culprit: its parent %s succeeded, and %s", fleet.Short(e.Parent.Id), e.Bar.Reason), nil
 	}
 	return "", nil
-}
-
-// hasMoreThanItsParent reports whether an entry's tree adds a commit besides its own: one that returns in it, or that was reverted later.
-func (svc *Service) hasMoreThanItsParent(e *judge.Entry) bool {
-	for _, id := range e.Parent.Lacks {
-		revert := svc.CommitByID(svc.CommitByID(id).GetRevertedBy())
-		if undone := revert != nil && revert.Seq <= e.Seq; !undone && !slices.Contains(e.Lacks, id) {
-			return true
-		}
-	}
-	for seq := e.Parent.Seq + 1; seq < e.Seq; seq++ {
-		if c := svc.Commit(seq); c != nil && !c.Dropped && !c.Ignored && !slices.Contains(e.Lacks, c.Id) {
-			return true
-		}
-	}
-	return false
 }
 
 // parentOutdid reports whether an entry has succeeded in the stage, and under the settings, in which a verdict barred its child.

@@ -18,8 +18,6 @@ import (
 // The leader says so itself if no backup was restored, and the relays show that the record lacks no goal.
 // What hosts run is taken from the last goal, which they and the relays still have with the fleet's signature on it.
 
-const fateIsLost = "the controllers have lost what became of it"
-
 // noteLoss has a service wait for that order. It also freezes it, since a freeze or a bar may be among what was lost.
 func (svc *Service) noteLoss(fromBackup bool) {
 	if svc.Loss == nil {
@@ -34,7 +32,7 @@ func (svc *Service) noteLoss(fromBackup bool) {
 // checkNoLoss refuses the orders that would seem to move hosts, while those get no goal.
 func (svc *Service) checkNoLoss(cmd *api.Command) error {
 	switch cmd.Kind.(type) {
-	case *api.Command_StartRollout, *api.Command_Rollback, *api.Command_Steer, *api.Command_Thaw, *api.Command_Pin, *api.Command_Unpin:
+	case *api.Command_StartRollout, *api.Command_Rollback, *api.Command_Steer, *api.Command_Thaw:
 		if svc.Loss != nil {
 			return reject(Conflict, "the controllers may have lost decisions about %s: first say what its hosts are to run, with `fleetwave keep %[1]s`", svc.Name())
 		}
@@ -52,24 +50,17 @@ func (s *State) keep(svc *Service, cmd *api.Command, req *api.KeepRequest) error
 		last = nil // The record accounts for it.
 	}
 
-	err := svc.checkOnceAsInGoal(last)
+	var err error
 	switch {
-	case err != nil:
 	case req.Recorded && req.Build != "":
 		err = reject(Invalid, "keep either what is on record, or one build")
-	case req.Build != "" && svc.RunsOnce(): // Later services would take that build to have run.
-		err = reject(Invalid, "%s has run.once, so its hosts keep no build: leave out --build", svc.Name())
 	case req.Build != "":
 		err = s.keepBuild(svc, cmd, req.Build, last)
 	case req.Recorded:
-		err = cmp.Or(svc.checkNotWithdrawn(last, svc.stableReleases()...), s.checkRecordInOrder(svc, cmd))
+		err = svc.checkNotWithdrawn(last, svc.stableReleases()...)
 	case last.GetDeleted():
-		if len(svc.Followers) > 0 {
-			return svc.rejectForFollowers()
-		}
 		s.deleteService(svc, cmd)
 		return nil
-	case svc.RunsOnce():
 	case last != nil:
 		err = s.keepGoal(svc, cmd, last)
 	case cmd.LastGoal == nil && svc.Stable() != nil:
@@ -79,22 +70,14 @@ func (s *State) keep(svc *Service, cmd *api.Command, req *api.KeepRequest) error
 		return err
 	}
 
-	s.recoverBundles(svc, last)
-	s.noteLostRuns(svc, cmd)
-	svc.countLostReleases(last)
-	by, barred := cmp.Or(cmd.By, byTrain), s.barWithdrawn(svc, last, cmd.Decided)
-	if hostsMayMove := last != nil || req.Build != ""; hostsMayMove && !svc.RunsOnce() {
-		s.recallLost(svc, cmp.Or(last, svc.Goal), withdrawal{by: by, comment: "its hosts were told to keep another build", decided: cmd.Decided})
-	}
-	if last != nil || req.Build != "" { // Any pin on record may have been ended or overridden since.
-		s.overridePins(svc, fateIsLost, func(pin *api.Pin) bool { return !svc.stillHolds(pin, last) || req.Build != "" })
-	}
+	barred := s.barWithdrawn(svc, last, cmd.Decided)
+	s.recallLost(svc, last, cmd.Decided)
 	if last != nil {
 		svc.startFloor() // The commits that shipped meanwhile look new, and the train must not go through them again.
 	}
-	s.pinLostHotfix(svc, by)
 	svc.Loss = nil
-	s.record(by, "had the hosts of %s keep build %s%s", svc.Name(), cmp.Or(fleet.Short(svc.Stable().GetBuild()), "none"), fleet.Suffix(": ", req.Reason))
+	by := cmp.Or(cmd.By, byTrain)
+	s.record(by, "had the hosts of %s keep build %s%s", svc.Name(), cmp.Or(fleet.Short(svc.Stable().GetBuild()), "none"), suffix(": ", req.Reason))
 	switch {
 	case !loss.Froze:
 	case barred != "" && svc.Spec.Source != nil:
@@ -109,11 +92,7 @@ func (s *State) keep(svc *Service, cmd *api.Command, req *api.KeepRequest) error
 
 func (svc *Service) checkNotWithdrawn(last *api.Goal, releases ...*api.Release) error {
 	for _, r := range releases {
-		switch {
-		case r == nil:
-		case slices.Contains(last.GetBlameless(), r.Build):
-			return reject(Conflict, "build %s of %s has followed an earlier service's rollback: keep what runs, or another build", fleet.Short(r.Build), svc.Name())
-		case svc.Barred(r.Build) != nil || slices.Contains(last.GetWithdrawn(), r.Build):
+		if r != nil && (svc.Barred(r.Build) != nil || slices.Contains(last.GetWithdrawn(), r.Build)) {
 			return reject(Conflict, "build %s of %s has been rolled back and barred: keep what runs, or another build", fleet.Short(r.Build), svc.Name())
 		}
 	}
@@ -134,11 +113,6 @@ func (s *State) keepBuild(svc *Service, cmd *api.Command, prefix string, last *a
 		return reject(Conflict, "build %s is not in stores of two regions", fleet.Short(build.Id))
 	}
 	svc.nameCommitOf(release)
-	code := withCommitFrom(last, release)
-	if err := cmp.Or(svc.CheckOrder(code), s.checkKeptUnderLater(svc, code, last)); err != nil {
-		return err
-	}
-	svc.countLostReleases(last)
 	svc.withSettings(release, changes).Rollout = s.newRolloutID(build.Id)
 	svc.LastSequence = release.Sequence
 	for _, change := range changes {
@@ -153,11 +127,12 @@ func (s *State) keepBuild(svc *Service, cmd *api.Command, prefix string, last *a
 
 // forgetWhatHostsRun ends whatever the record has under way, and empties the stages.
 func (s *State) forgetWhatHostsRun(svc *Service, cmd *api.Command) {
+	const why = "the controllers have lost what became of it"
 	if svc.Running() != nil {
-		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN, fateIsLost)
+		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN, why)
 	}
 	for _, round := range slices.Clone(svc.CanaryRounds) {
-		s.cancelRound(svc, round, fateIsLost)
+		s.cancelRound(svc, round, why)
 	}
 	svc.Turns, svc.Recalls = nil, nil
 	for i, stage := range svc.Stages {
@@ -186,15 +161,11 @@ func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
 		}
 	}
 	s.refillGates(svc)
-	s.keepSettings(svc)
-	return nil
-}
-
-// countLostReleases makes every later release, and every order to stop earlier ones, rank after those of the last goal, which may be nil.
-func (svc *Service) countLostReleases(last *api.Goal) {
-	for _, r := range fleet.Releases(cmp.Or(last, &api.Goal{})) {
+	for _, r := range fleet.Releases(last) {
 		svc.LastSequence = max(svc.LastSequence, r.Sequence)
 	}
+	s.keepSettings(svc)
+	return nil
 }
 
 // goodReleasesIn returns what a goal says of each stage. It refuses one that came from a service file with other hosts or stages, since
@@ -221,7 +192,7 @@ func (s *State) recordLostRollbacks(svc *Service, last *api.Goal, stable *api.Re
 		return r.Sequence > stable.GetSequence() || slices.Contains(last.Withdrawn, r.Build)
 	}
 	svc.dropReleases(undone)
-	s.markSuccessesWithdrawn(svc, withdrawal{by: "a lost order", comment: "the hosts' goal says so"}, undone)
+	s.markSuccessesWithdrawn(svc, withdrawal{by: "unknown", comment: "the hosts' goal says so"}, undone)
 	for _, change := range svc.Changes {
 		if change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence > stable.GetSequence() && change.Run != nil {
 			change.State = api.SettingsChange_STATE_REJECTED
@@ -246,14 +217,6 @@ func (s *State) recordLostSuccess(svc *Service, stage int, r, previous *api.Rele
 		r = proto.CloneOf(r)
 		r.Rollout = s.newRolloutID(r.Rollout)
 	}
-	rollout := s.lostRollout(svc, stage, r, previous)
-	svc.Rollouts = append(svc.Rollouts, rollout)
-	svc.markShipped(rollout)
-	return r
-}
-
-// lostRollout makes up the record of a success that is known only from a goal.
-func (s *State) lostRollout(svc *Service, stage int, r, previous *api.Release) *api.Rollout {
 	rollout := &api.Rollout{
 		Id: r.Rollout, Service: svc.Name(), Release: r, Previous: previous, Policy: fleet.PolicyWithoutLogins(svc.Spec.Policy),
 		OrderedBy: "unknown", Accepted: s.data.Now, Stage: at(svc.Spec.Stages, stage).GetName(), StageIndex: uint32(stage),
@@ -264,7 +227,9 @@ func (s *State) lostRollout(svc *Service, stage int, r, previous *api.Release) *
 		},
 	}
 	rollout.FromSeq = min(svc.ShippedSeq, rollout.ToSeq)
-	return rollout
+	svc.Rollouts = append(svc.Rollouts, rollout)
+	svc.markShipped(rollout)
+	return r
 }
 
 // keepSettings follows keepGoal. The changes on record that the stable release has passed must not be made on top of it, and its
@@ -289,20 +254,15 @@ func (s *State) keepSettings(svc *Service) {
 	svc.SettingsRevision = max(svc.SettingsRevision, stable.SettingsRevision)
 }
 
-// barWithdrawn bars the builds that the last goal lists as withdrawn, and only lists the blameless ones. It returns the newest that it has
-// barred, or is empty.
+// barWithdrawn bars the builds that the last goal lists as withdrawn. It returns the newest that was not barred already, or is empty.
 func (s *State) barWithdrawn(svc *Service, last *api.Goal, decided *api.Stamp) (newest string) {
 	const why = "withdrawn before the controllers lost its record"
 	for _, build := range last.GetWithdrawn() {
-		if slices.Contains(svc.Withdrawn, build) && !slices.Contains(svc.Blameless, build) {
+		if slices.Contains(svc.Withdrawn, build) {
 			continue
 		}
 		if svc.Running().GetRelease().GetBuild() == build {
 			s.endRolledBack(svc, decided, api.Cause_CAUSE_OVERTAKEN, "its build was "+why)
-		}
-		if slices.Contains(last.Blameless, build) {
-			svc.withdrawBlameless(build)
-			continue
 		}
 		newest = build
 		s.bar(svc, &api.Release{Build: build}, &api.Bar{Cause: api.Cause_CAUSE_OPERATOR, Reason: why})
@@ -311,32 +271,14 @@ func (s *State) barWithdrawn(svc *Service, last *api.Goal, decided *api.Stamp) (
 }
 
 // recallLost treats the hosts that are to leave a release of the last goal as a rollback does, so that they take their turns.
-func (s *State) recallLost(svc *Service, last *api.Goal, w withdrawal) {
+func (s *State) recallLost(svc *Service, last *api.Goal, decided *api.Stamp) {
 	staying := svc.stableReleases()
 	for _, a := range append(slices.Clone(last.GetAssignments()), &api.Assignment{Release: last.GetStable()}) {
 		stays := func(r *api.Release) bool { return r.GetId() == a.Release.Id }
-		stillPinned := slices.ContainsFunc(svc.Pins, func(pin *api.Pin) bool { return strings.HasPrefix(a.Group, fleet.PinPrefix+pin.Id) })
-		if a.Release != nil && !fleet.IsCanaryGroup(a.Group) && !stillPinned && svc.Running() == nil && !slices.ContainsFunc(staying, stays) {
-			s.recall(svc, a.Release, fleet.EncodeHosts(s.Members(svc)), w.decided)
-			s.recordUndone(svc, last, a.Release, w)
+		if a.Release != nil && !fleet.IsCanaryGroup(a.Group) && svc.Running() == nil && !slices.ContainsFunc(staying, stays) {
+			s.recall(svc, a.Release, fleet.EncodeHosts(s.Members(svc)), decided)
 			staying = append(staying, a.Release)
 		}
-	}
-}
-
-// recordUndone puts a recalled release on record as undone, so that `rollback --stop-first` can be about it, and undoes nothing more.
-func (s *State) recordUndone(svc *Service, last *api.Goal, r *api.Release, w withdrawal) {
-	if svc.Rollout(r.Rollout) == nil {
-		rollout := s.lostRollout(svc, 0, r, svc.Stable())
-		stableInAStage := slices.ContainsFunc(last.Assignments, func(a *api.Assignment) bool { return a.Good.GetStable().GetId() == r.Id })
-		if r.Id != last.Stable.GetId() && !stableInAStage {
-			rollout.Ending.Outcome, rollout.Ending.Cause = api.Outcome_OUTCOME_ROLLED_BACK, api.Cause_CAUSE_OVERTAKEN
-			rollout.Ending.Reason = fateIsLost
-		}
-		svc.Rollouts = append(svc.Rollouts, rollout)
-	}
-	if !slices.ContainsFunc(svc.Good(), sameRelease(r)) {
-		s.markSuccessesWithdrawn(svc, w, func(other *api.Release) bool { return other.Rollout == r.Rollout })
 	}
 }
 

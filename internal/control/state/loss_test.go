@@ -234,25 +234,3 @@ func TestOnlyLabelsThatAreNewerThanItsRecordAreTakenFromAHostsCertificate(t *tes
 		t.Error("an old certificate undoes an order from after the restore")
 	}
 }
-
-func TestAnOrderToStopFirstReachesAReleaseThatWasLost(t *testing.T) {
-	for _, keep := range []*api.KeepRequest{{Recorded: true}, {Build: BuildID("v1")}} {
-		l := New(t, 3, nil)
-		shipped(l, "v1")
-		shipped(l, "v2")
-		last := restoredAfter(l, func() {
-			shipped(l, "v3")
-			shipped(l, "v4")
-		})
-		l.Must(keepOf(last, keep))
-		svc, lost := l.Svc(), last.Stable
-		kept := svc.Stable()
-		if meant := svc.MeantByRollback("", l.Time); meant.GetId() != lost.Rollout {
-			t.Errorf("after %v, an order that names no rollout is about %v", keep, meant)
-		}
-		l.Must(rollbackBy(&api.RollbackRequest{Rollout: lost.Rollout, StopFirst: true}))
-		if svc.Goal.StopFirstThrough < lost.Sequence || svc.Stable().Id != kept.Id {
-			t.Errorf("after %v, the goal is %v", keep, svc.Goal)
-		}
-	}
-}

@@ -8,14 +8,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/members"
-	"github.com/fleetwave/fleetwave/internal/control/orders"
 )
 
 // A change to a rule needs nothing here, and nor does a new field. A migration is for stored records that the new rules would misread,
 // or new records that the old rules would. The leader makes it like any other command, so it reaches the log as one batch.
 //
-// A migration may change any message in place, but for nodes, which only package members changes. A goal that it changes needs a higher epoch, and a final
+// A migration may change any message in place, but for nodes, which need putNode. A goal that it changes needs a higher epoch, and a final
 // ending cannot be changed. It must not call refresh, since no permits have been waited for.
 
 // migrations has at place i the step from version i to the next. Add only at the end.
@@ -26,8 +24,10 @@ var migrations = []func(*State){
 }
 
 // leastVersion is supported by every controller that can read the log, so a term's first command migrates that far. Any later migration
-// waits until all voters support it, and until then the rules must go by State.Version. It is the version of 0.2.0.
-const leastVersion = 3
+// waits until all voters support it, and until then the rules must go by State.Version.
+//
+// Before a release, replace this by its value.
+var leastVersion = SupportedVersion()
 
 // SupportedVersion is the highest version of the state that this program understands.
 func SupportedVersion() uint32 { return uint32(len(migrations)) }
@@ -53,7 +53,6 @@ func (s *State) migrateTo(version uint32) error {
 		return nil
 	}
 	s.data = proto.CloneOf(s.data) // It shares messages with the state that has been committed.
-	s.Registry, s.orders = members.Fork(s.Registry, s.data, forMembers{s}), orders.Open(s.data)
 	for ; s.data.Version < version; s.data.Version++ {
 		s.reload()
 		migrations[s.data.Version](s)
@@ -63,16 +62,18 @@ func (s *State) migrateTo(version uint32) error {
 }
 
 func (s *State) reload() {
+	s.revoked = newRevocations(s.data)
+	s.indexReceipts()
 	for _, record := range s.data.Services {
-		s.follow(record, everyField)
-		s.markChanged(s.services[record.Spec.Name])
+		record.ChangedIndex = s.data.Index
+		s.follow(record, true)
 	}
 	s.Derive()
 }
 
 // completeFirstRelease adds what version 0.1.0 did not record.
 func completeFirstRelease(s *State) {
-	s.editMembers().ListAdmins()
+	s.listAdmins()
 	for _, svc := range s.Services() {
 		for _, r := range svc.Rollouts {
 			svc.hideLogins(r)
@@ -124,15 +125,25 @@ func (svc *Service) recordFloor() {
 func dropWhatTheFirstReleaseNeeded(s *State) {
 	for _, svc := range s.Services() {
 		svc.Builds = slices.DeleteFunc(svc.Builds, func(b *api.Build) bool {
-			registrar := s.Node(b.RegisteredBy)
+			registrar := s.byName[b.RegisteredBy]
 			mayBeLimited := b.RegisteredBy != "" && (registrar == nil || registrar.Scope != nil)
 			return mayBeLimited && b.Ready == nil && b.Lost == nil && !held(b)
 		})
 	}
-	s.editMembers().UnlistKeysWithSerials()
+
+	bySerial := map[string]bool{}
+	for _, key := range s.data.KeyRecords.GetRevoked() {
+		bySerial[string(key)] = true
+	}
+	if len(bySerial) > 0 {
+		s.data.KeyRecords = &api.KeyRecords{LastSerial: s.data.KeyRecords.LastSerial, Revoked: s.data.KeyRecords.Revoked}
+		s.reissueMemberList(func(r *api.MemberList) {
+			r.RevokedKeys = slices.DeleteFunc(r.RevokedKeys, func(key []byte) bool { return bySerial[string(key)] })
+		})
+	}
 }
 
-// keepTrialsWithCommits holds the culprits that version 0.1.1 had convicted and not yet reverted. It derived those from bars and
+// keepTrialsWithCommits holds the culprits that version 0.2.0 had convicted and not yet reverted. It derived those from bars and
 // results. They keep their two losses, and a revert that was on its way keeps its decision, and so its pull request. A trial that was
 // under way on canaries belongs to no round, so the leader ends it, and the suspect gets a round.
 func keepTrialsWithCommits(s *State) {

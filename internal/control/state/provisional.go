@@ -83,13 +83,9 @@ func repeatableEnding(r *api.Rollout) *api.Ending {
 	after := func(d time.Duration) *api.Stamp {
 		return &api.Stamp{FleetMs: r.Accepted.FleetMs, WallUnixMs: r.Accepted.WallUnixMs + d.Milliseconds()}
 	}
-	ending := &api.Ending{
+	return &api.Ending{
 		Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_UNCONFIRMED, Decided: after(allowed), Ended: after(allowed + fleet.PermitDrain),
 		Reason: fmt.Sprintf("unconfirmed: a bare majority of controllers could not rule out that its %v had passed, "+
 			"or that it had been rolled back already", allowed),
 	}
-	if r.Release.Run.GetOnce() {
-		ending.Reason += "; if its program has been started, the outcome is unknown"
-	}
-	return ending
 }

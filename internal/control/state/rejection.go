@@ -1,30 +1,42 @@
 package state
 
 import (
+	"fmt"
 	"strings"
 
-	"github.com/fleetwave/fleetwave/internal/control/rejection"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A RejectionKind classifies a rejection. The values are stored in snapshots, and must not change.
+type RejectionKind uint32
+
+const (
+	// Invalid means that the request is malformed.
+	Invalid RejectionKind = iota + 1
+	// NotFound means that it names something unknown.
+	NotFound
+	// Conflict means that the present state does not allow it.
+	Conflict
+	// Denied means that the token or key does not allow it.
+	Denied
 )
 
 // A Rejection says why a command changed nothing, or why a name was not found.
-type Rejection = rejection.Error
+type Rejection struct {
+	Kind    RejectionKind
+	Message string
+}
 
-// The kinds of Rejection.
-const (
-	Invalid  = rejection.Invalid
-	NotFound = rejection.NotFound
-	Conflict = rejection.Conflict
-	Denied   = rejection.Denied
-)
+func (r *Rejection) Error() string { return r.Message }
 
-func reject(kind rejection.Kind, format string, args ...any) error {
-	return kind.Errorf(format, args...)
+func reject(kind RejectionKind, format string, args ...any) error {
+	return &Rejection{Kind: kind, Message: fleet.Clip(fmt.Sprintf(format, args...), maxSentenceBytes)}
 }
 
 // minPrefix is the shortest abbreviation of an id that is accepted.
 const minPrefix = 4
 
-// A search finds the one item whose id starts with a prefix. A whole id is never ambiguous. If several items have the same id, it keeps the last.
+// A search finds the one item whose id starts with a prefix. If several items have the same id, it keeps the last.
 type search[T any] struct {
 	what, prefix string
 
@@ -34,14 +46,10 @@ type search[T any] struct {
 }
 
 func (s *search[T]) consider(id string, candidate T) {
-	switch {
-	case id == s.prefix:
-		s.ambiguous = false
-	case s.id == s.prefix, len(s.prefix) < minPrefix, !strings.HasPrefix(id, s.prefix):
+	if id != s.prefix && (len(s.prefix) < minPrefix || !strings.HasPrefix(id, s.prefix)) {
 		return
-	case s.id != "" && s.id != id:
-		s.ambiguous = true
 	}
+	s.ambiguous = s.ambiguous || s.id != "" && s.id != id
 	s.id, s.found = id, candidate
 }
 

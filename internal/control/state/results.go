@@ -6,7 +6,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/judge"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // This file sums up the results of builds and canary runs, as evidence for the judge. A failure counts unless something explains it:
@@ -21,7 +20,7 @@ func (svc *Service) evidence(c *api.Commit, without []string, since int64) judge
 	}
 	if build != "" || storing != "" {
 		var cleared int64
-		e.Canaries, cleared = svc.standingSince(cmp.Or(build, storing), svc.nextDigest, since, svc.lateFault.bakeOfTree(c))
+		e.Canaries, cleared = svc.standingSince(cmp.Or(build, storing), svc.nextDigest, since)
 		e.Bar, e.ClearedMs = svc.barOn(c, build), max(e.ClearedMs, cleared)
 	}
 	switch {
@@ -31,9 +30,9 @@ func (svc *Service) evidence(c *api.Commit, without []string, since int64) judge
 		e.Status = judge.Unbuilt
 	case build == "":
 		e.Status = judge.Conflicting
-	case e.Bar != nil && e.Bar.Convicted == "":
+	case e.Bar != nil:
 		e.Status = judge.Barred
-	case e.Bar != nil || len(e.Canaries.Failures) > 0:
+	case len(e.Canaries.Failures) > 0:
 		e.Status = judge.Failed
 	case e.Canaries.PassedIn():
 		e.Status = judge.Passed
@@ -62,19 +61,18 @@ func (svc *Service) attemptsAt(c *api.Commit, without []string, since int64) (e 
 
 // standing sums up the runs of a build under some settings.
 func (svc *Service) standing(build, settings string) judge.Standing {
-	s, _ := svc.standingSince(build, settings, 0, 0)
+	s, _ := svc.standingSince(build, settings, 0)
 	return s
 }
 
-// standingSince ignores failures that ended at or before a fleet time, and passes with less than a long bake. It also returns
-// when a pass last made up for earlier failures.
-func (svc *Service) standingSince(build, settings string, since, longBakeMs int64) (s judge.Standing, clearedMs int64) {
+// standingSince ignores failures that ended at or before a fleet time. It also returns when a pass last made up for earlier failures.
+func (svc *Service) standingSince(build, settings string, since int64) (s judge.Standing, clearedMs int64) {
 	s.Succeeded = slices.ContainsFunc(svc.Good(), func(good *api.Release) bool {
 		return good.Build == build && settingsDigest(good.Run) == settings
 	})
 	for _, run := range svc.runsOf[build] {
 		switch {
-		case run.Settings != settings, run.Result == api.CanaryRun_RESULT_PASSED && run.LongBakeMs < longBakeMs:
+		case run.Settings != settings:
 			continue
 		case run.Result == api.CanaryRun_RESULT_PASSED:
 			s.PassedRegions, s.PassedMs = append(s.PassedRegions, run.Regions...), run.Ended.FleetMs
@@ -105,7 +103,7 @@ func (svc *Service) excused(run *api.CanaryRun) bool {
 	if run.FailedAtStart {
 		from = run.Opened
 	}
-	return run.HadPassed || fleet.Includes(svc.DoubtedHosts, run.FailedOn) ||
+	return run.HadPassed || includes(svc.DoubtedHosts, run.FailedOn) ||
 		svc.pastIncidentExplains(api.Incident_KIND_PROGRAMS, from.FleetMs, run.Ended.FleetMs)
 }
 

@@ -115,9 +115,6 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 	for _, release := range svc.keptReleases() {
 		needed[release.Build] = true
 	}
-	for _, pin := range svc.CurrentPins() {
-		needed[pin.Build], needed[pin.ReplacedBuild] = true, true
-	}
 	for _, e := range svc.interimBases() {
 		needed[e.Build] = true
 	}
@@ -128,9 +125,7 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 	}
 	for i, e := range svc.line {
 		if round := e.Trial.GetOpen(); round != nil {
-			for _, build := range append([]string{round.Suspect.Build, round.Control.Build}, round.Storing...) {
-				needed[build] = true
-			}
+			needed[round.Suspect.Build], needed[round.Control.Build] = true, true
 		}
 		if i >= len(svc.line)-keptQueuedBuilds || svc.needed[e] {
 			for _, build := range svc.mayYetRun(e) {
@@ -138,23 +133,18 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 			}
 		}
 	}
-	uploads, newer, bundled := 0, 0, svc.bundled()
-	for _, b := range slices.Backward(svc.Builds) {
-		if bundled[b.Id] {
-			continue
-		}
-		newer++
+	uploads := 0
+	for i, b := range slices.Backward(svc.Builds) {
 		young := fleet.Millis(s.data.Now.FleetMs-b.Registered.FleetMs) < fleet.MaxDeadline
 		if young && uploads < keptUploads && !needed[b.Id] && (len(b.Stores) == 0 || s.awaitsCommit(svc, b)) {
 			needed[b.Id] = true
 			uploads++
 		}
 		recovered := b.Recovered != nil && s.now() < fleet.Millis(b.Recovered.FleetMs)+keptRecoveredFor
-		if recovered || newer <= keptSpareBuilds {
+		if recovered || i >= len(svc.Builds)-keptSpareBuilds {
 			needed[b.Id] = true
 		}
 	}
-	svc.keepVariants(needed)
 	return needed
 }
 
@@ -165,9 +155,6 @@ func (svc *Service) mayYetRun(e *judge.Entry) (builds []string) {
 	toBeTried := len(svc.CanaryGroups) > 0 && (e.Status == judge.Untried && e.Urgency != judge.Needless || e.Suspect())
 	if e.Waits && !doomed || toBeTried || svc.needed[e] || len(svc.CanaryGroups) > 0 && head {
 		builds = append(builds, e.Build)
-	}
-	if e.Waits && e.Trial.GetHeld() == nil && e.Probe != nil {
-		builds = append(builds, e.Probe.Build) // Even one that has passed runs again if a fault shows late.
 	}
 	for _, r := range e.Results {
 		// A suspect may yet be cleared.
@@ -187,7 +174,7 @@ func (s *State) awaitsCommit(svc *Service, b *api.Build) bool {
 		return false
 	}
 	for _, c := range slices.Backward(svc.Commits) {
-		if c.Probe.GetBuild() == b.Id || slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Build == b.Id }) {
+		if slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Build == b.Id }) {
 			return false
 		}
 	}

@@ -60,9 +60,8 @@ func (s *State) whyNotRevert(svc *Service, e *judge.Entry) string {
 	switch proposal := svc.Proposal(e.Commit); {
 	case proposal.GetState() >= api.Proposal_STATE_DECLINED:
 		return fmt.Sprintf("%s was closed without being merged. `fleetwave rebuild %s` proposes it again", proposal.Url, fleet.Short(e.Id))
-	case !svc.CanAskForBuilds():
-		return "only new builds of both sides can convict a commit: have your CI build the branches under " + fleet.TreeBranches + ", or revert it yourself"
-	case e.Named && e.Trial.LastLost.Builder == "": // Its next rounds will have new builds.
+	case svc.BuildsElsewhere():
+		return "only new builds of both sides can convict a commit, and your own CI makes the builds: revert it yourself if it is at fault"
 	case len(e.CulpritProvedBy) == 0:
 		return "only a trial can convict a commit, and this one can have none on two hosts: revert it yourself if it is at fault"
 	case e.InOrder:
@@ -240,7 +239,7 @@ func (s *State) noteReverts(svc *Service, revert *api.Commit) {
 func (svc *Service) forgetDroppedReverts() {
 	for _, c := range svc.Commits {
 		if c.RevertedBy != "" && svc.CommitByID(c.RevertedBy).GetDropped() {
-			if c.ShippedIn == "" && !c.Dropped && !svc.MayHold() {
+			if c.ShippedIn == "" && !c.Dropped && !fleet.HoldsCommits(svc.Spec.Source) {
 				svc.ShippedSeq = min(svc.ShippedSeq, c.Seq-1)
 			}
 			if c.RevertedWith != "" && c.RevertedWith != c.Id {

@@ -376,7 +376,7 @@ func TestWhatRoundsOnHostsAmountTo(t *testing.T) {
 			round(l, "suspect", sides[0], sides[1])
 		}
 		held, incident := l.Entry("suspect").HoldReason() == api.Hold_REASON_LOST, l.Svc().Incident(api.Incident_KIND_PROGRAMS) != nil
-		if held != c.held || pending(l, "suspect") != c.convicted || (l.Culprits() != nil) != c.convicted || incident != c.incident || (l.Svc().Bars != nil) != c.convicted {
+		if held != c.held || pending(l, "suspect") != c.convicted || (l.Culprits() != nil) != c.convicted || incident != c.incident || l.Svc().Bars != nil {
 			t.Errorf("%s: the incidents are %v, and the commit is %v", name, l.Svc().Incidents, l.Entry("suspect").Commit)
 		}
 	}

@@ -79,18 +79,19 @@ func (s *State) undoRollout(svc *Service, cmd *api.Command, req *api.RollbackReq
 	}
 	f := svc.faultOf(bad, true)
 	for i, stage := range svc.Stages {
-		if len(stage.Good) > 0 && f.leaves(stage) == nil {
+		left := at(slices.DeleteFunc(slices.Clone(stage.Good), f.covers), 0)
+		if len(stage.Good) > 0 && left == nil {
 			return nil, reject(Conflict, "%s has no earlier good build to return to%s: %s",
-				svc.Name(), fleet.Suffix(" in stage ", at(svc.Spec.Stages, i).GetName()), svc.otherWayBack(f))
+				svc.Name(), suffix(" in stage ", at(svc.Spec.Stages, i).GetName()), svc.otherWayBack(f))
 		}
-		if f.leavesEarlierSuccess(stage, f.origin) {
+		if left.GetId() == f.origin.Id && left.Sequence < f.before.GetSequence() {
 			return nil, reject(Conflict, "stage %[1]s ran this very release before rollout %[2]s, and would lose it too: to do that on purpose, "+
 				"add --stage %[1]s; otherwise freeze %[3]s, and ship build %[4]s with --despite-freeze",
 				svc.Spec.Stages[i].Name, bad.Id, svc.Name(), fleet.Short(f.before.Build))
 		}
 	}
 	s.withdraw(svc, orderedWithdrawal(cmd, bad))
-	s.record(cmd.By, "rolled back rollout %s of %s%s", bad.Id, svc.Name(), fleet.Suffix(": ", req.Reason))
+	s.record(cmd.By, "rolled back rollout %s of %s%s", bad.Id, svc.Name(), suffix(": ", req.Reason))
 	return bad, nil
 }
 
@@ -105,13 +106,13 @@ func (s *State) orderStopFirst(svc *Service, cmd *api.Command, bad *api.Rollout)
 	if svc.Running().GetRelease().GetSequence() == svc.LastSequence {
 		svc.StopFirstThrough--
 	}
-	s.record(cmd.By, "ordered hosts to stop rollout %s of %s before they go back%s", bad.Id, svc.Name(), fleet.Suffix(": ", cmd.GetRollback().Reason))
+	s.record(cmd.By, "ordered hosts to stop rollout %s of %s before they go back%s", bad.Id, svc.Name(), suffix(": ", cmd.GetRollback().Reason))
 }
 
 func orderedWithdrawal(cmd *api.Command, bad *api.Rollout) withdrawal {
 	comment := cmd.GetRollback().Reason
 	return withdrawal{
-		bad: bad, cause: api.Cause_CAUSE_OPERATOR, reason: "rolled back by " + cmd.By + fleet.Suffix(": ", comment),
+		bad: bad, cause: api.Cause_CAUSE_OPERATOR, reason: "rolled back by " + cmd.By + suffix(": ", comment),
 		decided: cmd.Decided, by: cmd.By, comment: comment,
 	}
 }
@@ -241,18 +242,6 @@ func (f fault) covers(r *api.Release) bool {
 	})
 }
 
-// leaves returns the newest good release of a stage that does not have the fault, or nil.
-func (f fault) leaves(stage *api.StageRecord) *api.Release {
-	return at(slices.DeleteFunc(slices.Clone(stage.Good), f.covers), 0)
-}
-
-// leavesEarlierSuccess reports whether a stage would go on running the code that an operator rejects, because it ran that before and has
-// never had the release that the others return to. The build could then not be barred.
-func (f fault) leavesEarlierSuccess(stage *api.StageRecord, rejected *api.Release) bool {
-	left := f.leaves(stage)
-	return left != nil && left.Sequence < f.before.GetSequence() && codeOf(left) == codeOf(rejected) && codeOf(left) != codeOf(f.before)
-}
-
 // A withdrawal is the decision to undo a release.
 type withdrawal struct {
 	// bad is the rollout whose release was rejected. It is the running one, or a success.
@@ -271,7 +260,6 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 }
 
 func (s *State) withdrawFault(svc *Service, w withdrawal, f fault) {
-	s.sumUpFailure(svc, f.origin.Sequence)
 	byOperator := w.cause == api.Cause_CAUSE_OPERATOR
 	origin, before, newBuild, covers := f.origin, f.before, f.newBuild, f.covers
 	if id := w.bad.Release.Id; !byOperator && (id == svc.StableIn(svc.lastStage()).GetId() || id == before.GetId()) {
@@ -292,9 +280,12 @@ func (s *State) withdrawFault(svc *Service, w withdrawal, f fault) {
 	} else if r != nil {
 		s.endRolledBack(svc, w.decided, api.Cause_CAUSE_OVERTAKEN, fmt.Sprintf("rollout %s was %s", w.bad.Id, w.reason))
 	}
-	s.removeFromStages(svc, covers, f.changes, w.decided)
+	s.removeFromStages(svc, f, w.decided)
 	if anySuccess {
-		s.markUndone(svc, w, covers)
+		svc.StopFirstThrough = 0
+		s.markSuccessesWithdrawn(svc, w, covers)
+		svc.markWithdrawn(func(r *api.Release) bool { return covers(r) || r.Sequence > svc.Stable().GetSequence() })
+		svc.markKeptSecretsShipped()
 	}
 	svc.rejectChanges(f.changes, w.bad, byOperator)
 	if newBuild {
@@ -317,7 +308,6 @@ func (s *State) withdrawFault(svc *Service, w withdrawal, f fault) {
 		for _, round := range slices.Clone(svc.CanaryRounds) {
 			s.cancelRound(svc, round, fmt.Sprintf("rollout %s was %s", w.bad.Id, why))
 		}
-		s.overridePinsAfter(svc, f, fmt.Sprintf("rollout %s was %s", w.bad.Id, why))
 		svc.stopTrain(w.bad, why)
 		if newBuild {
 			svc.startFloor()
@@ -326,21 +316,13 @@ func (s *State) withdrawFault(svc *Service, w withdrawal, f fault) {
 	svc.Next = nil
 }
 
-// markUndone follows the removal of some good releases from the stages.
-func (s *State) markUndone(svc *Service, w withdrawal, removed func(*api.Release) bool) {
-	svc.StopFirstThrough = 0
-	s.markSuccessesWithdrawn(svc, w, removed)
-	svc.markWithdrawn(func(r *api.Release) bool { return removed(r) || r.Sequence > svc.Stable().GetSequence() })
-	svc.markKeptSecretsShipped()
-}
-
-// removeFromStages returns each stage to its newest release that is not withdrawn. It keeps the secrets that it has now, unless those are at fault.
-func (s *State) removeFromStages(svc *Service, withdrawn func(*api.Release) bool, atFault []*api.SettingsChange, decided *api.Stamp) {
+// removeFromStages returns each stage to its newest release that is not withdrawn, with the secrets that it has now.
+func (s *State) removeFromStages(svc *Service, f fault, decided *api.Stamp) {
 	left := svc.stableReleases()
-	svc.dropReleases(withdrawn)
+	svc.dropReleases(f.covers)
 	for i, stage := range svc.Stages {
 		if back := svc.StableIn(i); back != nil && back != left[i] {
-			stage.Good[0] = s.withNewestSecrets(svc, back, left[i], atFault)
+			stage.Good[0] = s.withNewestSecrets(svc, back, left[i], f.changes)
 		}
 	}
 	s.recallReplaced(svc, left, decided)
@@ -426,27 +408,20 @@ func (svc *Service) unshipCommits(takenBack func(*api.Release) bool) {
 
 // recall starts the rollback deadline for the hosts that were told to run a release.
 func (s *State) recall(svc *Service, r *api.Release, hosts []byte, decided *api.Stamp) {
-	recall := s.newRecall(svc, r, hosts, decided)
-	svc.Recalls = newest(append(svc.Recalls, recall), keptRecalls)
-	s.beginTurnsBack(svc, recall)
-}
-
-func (s *State) newRecall(svc *Service, r *api.Release, hosts []byte, decided *api.Stamp) *api.Recall {
 	recall := &api.Recall{
 		Rollout: r.Rollout, Release: r.Id, Hosts: hosts,
 		DueFleetMs: cmp.Or(decided, s.data.Now).FleetMs + svc.Spec.Policy.RollbackDeadlineMs,
 	}
 	// The last call leaves time to stop one program and start another, but comes no sooner than halfway to the deadline.
 	switchMs := r.Run.GetDrainMs() + svc.Stable().GetRun().GetHealth().GetStartTimeoutMs() + fleet.ExtendedPermitDrain.Milliseconds()
-	switchMs += r.Run.GetAdvertise().GetLeadMs()
 	recall.LastCallFleetMs = recall.DueFleetMs - min(switchMs, svc.Spec.Policy.RollbackDeadlineMs/2)
-	return recall
+	svc.Recalls = newest(append(svc.Recalls, recall), keptRecalls)
+	s.beginTurnsBack(svc, recall)
 }
 
 // RollsBack reports whether a command is of a kind that only takes a release away from hosts.
 func RollsBack(cmd *api.Command) bool {
-	ordered := cmd.GetRollback() != nil || cmd.GetSteer().GetAction() == api.SteerRequest_ACTION_ABORT
-	return ordered || cmd.GetFail() != nil || cmd.GetFollowRollback() != nil
+	return cmd.GetRollback() != nil || cmd.GetFail() != nil || cmd.GetSteer().GetAction() == api.SteerRequest_ACTION_ABORT
 }
 
 // TurnsBack reports whether a command gives hosts their turns to follow a rollback, and no rollout is running.

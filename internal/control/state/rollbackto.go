@@ -33,22 +33,14 @@ func (s *State) rollBackTo(svc *Service, cmd *api.Command, req *api.RollbackRequ
 	if err := s.checkWayBack(svc, target, passedEveryStage); err != nil {
 		return nil, err
 	}
-	f := svc.faultSince(target, bad)
-	for i, stage := range svc.Stages {
-		if !passedEveryStage && f.leavesEarlierSuccess(stage, bad.Release) {
-			return nil, reject(Conflict, "stage %[1]s has never run that release, and would keep the very one that rollout %[2]s brought back: "+
-				"to take it from every stage, run `fleetwave rollback %[3]s --stage %[1]s`; otherwise freeze %[3]s, and ship build %[4]s with --despite-freeze",
-				svc.Spec.Stages[i].Name, bad.Id, svc.Name(), fleet.Short(target.Build))
-		}
-	}
 
 	if passedEveryStage {
 		for _, stage := range svc.Stages {
 			stage.Good = withRelease(stage.Good, target)
 		}
 	}
-	s.withdrawFault(svc, orderedWithdrawal(cmd, bad), f)
-	s.record(cmd.By, "rolled %s back to build %s, of rollout %s%s", svc.Name(), fleet.Short(target.Build), target.Rollout, fleet.Suffix(": ", req.Reason))
+	s.withdrawFault(svc, orderedWithdrawal(cmd, bad), svc.faultSince(target, bad))
+	s.record(cmd.By, "rolled %s back to build %s, of rollout %s%s", svc.Name(), fleet.Short(target.Build), target.Rollout, suffix(": ", req.Reason))
 	return bad, nil
 }
 
@@ -57,11 +49,7 @@ func (svc *Service) findKeptRelease(prefix string) (*api.Release, error) {
 	search := search[*api.Release]{what: "kept release", prefix: prefix}
 	for _, r := range slices.Backward(svc.keptReleases()) {
 		search.consider(r.Build, r)
-		if r.Ref == "" {
-			search.consider(r.Commit, r)
-		} else {
-			search.consider(r.BuiltFrom, r)
-		}
+		search.consider(r.Commit, r)
 		for _, rollout := range svc.Rollouts { // Each stage has one.
 			if rollout.Release.Sequence == r.Sequence {
 				search.consider(rollout.Id, r)

@@ -13,7 +13,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/judge"
-	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -91,29 +90,20 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 	case running != nil && req.IfIdle && !(running.SettingsOnly && running.OrderedBy == cmd.By):
 		return nil, reject(Conflict, "rollout %s of %s is still running", running.Id, svc.Name())
 	}
-	r, err := s.overtakeWith(svc, cmd.By, cmd.Decided, build, commit)
-	if err != nil {
-		return nil, err
-	}
-	r.Reason = fleet.Line(req.Reason, rejection.MaxSentenceBytes)
-	s.pinShipped(svc, r)
-	s.record(cmd.By, "started rollout %s of build %s to %s%s", r.Id, fleet.Short(build.Id), svc.Name(), fleet.Suffix(": ", req.Reason))
-	return r, nil
-}
-
-// overtakeWith starts a rollout in the first stage, and ends any that is running. The commit may be nil.
-func (s *State) overtakeWith(svc *Service, by string, decided *api.Stamp, build *api.Build, commit *api.Commit) (*api.Rollout, error) {
 	// An order can come before the leader has put a new host in its stage. The rollout must count that host all the same.
 	undo := s.regroup(svc, nil)
-	r, err := s.rolloutOfBuild(svc, by, build, commit, svc.waitingChanges())
+	r, err := s.rolloutOfBuild(svc, cmd.By, build, commit, svc.waitingChanges())
 	if undo(); err != nil {
 		return nil, err
 	}
-	if svc.Running() != nil {
-		s.endRolledBack(svc, decided, api.Cause_CAUSE_OVERTAKEN, fmt.Sprintf("overtaken by rollout %s, ordered by %s", r.Id, by))
+	if running != nil {
+		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN,
+			fmt.Sprintf("overtaken by rollout %s, ordered by %s", r.Id, cmd.By))
 	}
 	s.regroup(svc, nil)
+	r.Reason = fleet.Line(req.Reason, maxSentenceBytes)
 	svc.accept(r, svc.waitingChanges())
+	s.record(cmd.By, "started rollout %s of build %s to %s%s", r.Id, fleet.Short(build.Id), svc.Name(), suffix(": ", req.Reason))
 	return r, nil
 }
 
@@ -133,8 +123,6 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 	switch {
 	case err != nil:
 		return nil, nil, err
-	case svc.awaitedIn(c, c.Without) != nil:
-		return nil, nil, svc.rejectAwaited(svc.awaitedIn(c, c.Without))
 	case c.HoldOrder != nil:
 		return nil, nil, reject(Conflict, "%[2]s holds commit %[1]s: run `fleetwave free %[1]s` first", fleet.Short(c.Id), c.HoldOrder.By)
 	case c.RevertedWith != "" || len(c.Without) > 0 && (!svc.MayPrefetch(c) || svc.line.Entry(c).Provisional):
@@ -173,18 +161,12 @@ func (s *State) rolloutOfBuild(svc *Service, by string, build *api.Build, commit
 	if e == nil && svc.heldBack(build.Id) || e != nil && e.Status == judge.Failed {
 		return nil, reject(Conflict, "build %[1]s has failed on the canaries, and has not been cleared: "+remedy, fleet.Short(build.Id), svc.Name())
 	}
-	if why := s.WrongProcessor(svc, build.Id, "ship one for each, as in amd64=PATH arm64=PATH"); why != "" && build.Id != svc.Stable().GetBuild() {
-		return nil, reject(Conflict, "%s", why)
-	}
 	release := &api.Release{Build: build.Id, SizeBytes: build.SizeBytes, Commit: commit.GetId(), Without: commit.GetWithout()}
 	if e != nil {
 		release.BuiltFrom = e.Settled.GetBuiltFrom()
 	}
 	if commit == nil {
 		svc.nameCommitOf(release)
-	}
-	if err := cmp.Or(svc.CheckOrder(release), s.checkNotBehindLater(svc, release)); err != nil {
-		return nil, err
 	}
 	r, err := s.newRollout(svc, 0, by, svc.withSettings(release, changes))
 	if err == nil {
@@ -195,25 +177,22 @@ func (s *State) rolloutOfBuild(svc *Service, by string, build *api.Build, commit
 
 // newRollout returns a rollout of a release, which it takes over, with its counted hosts and policy fixed. It does not change the state.
 func (s *State) newRollout(svc *Service, stage int, by string, release *api.Release) (*api.Rollout, error) {
-	if err := cmp.Or(svc.checkReplace(release), svc.checkNoOpenRun()); err != nil {
+	if err := svc.checkReplace(release); err != nil {
 		return nil, err
 	}
 	counted, stageName := s.CountedIn(svc, stage), at(svc.Spec.Stages, stage).GetName()
 	if counted.IsEmpty() {
 		return nil, reject(Conflict, "no host matches %s%s: enrol some, or change `hosts` in its service file",
-			svc.Name(), fleet.Suffix(" in stage ", stageName))
+			svc.Name(), suffix(" in stage ", stageName))
 	}
 	release.Rollout = s.newRolloutID(release.Build)
-	r := &api.Rollout{
+	return &api.Rollout{
 		Id: release.Rollout, Service: svc.Name(), Release: release, Previous: svc.StableIn(stage), Policy: svc.Spec.Policy,
 		OrderedBy: by, Accepted: s.data.Now, Stage: stageName, StageIndex: uint32(stage), SettingsRevision: release.SettingsRevision,
 		CountedHosts: fleet.EncodeHosts(counted), HostCount: uint32(counted.GetCardinality()),
-		CanaryHosts:   encodeIfAny(roaring.And(s.outOfCountAsCanaries(svc), s.HostsIn(svc, stage))),
-		IgnoredHosts:  encodeIfAny(svc.ignoredAmong(s.countableIn(svc, stage))),
-		ExcludedHosts: encodeIfAny(roaring.AndNot(roaring.And(s.Excluded(), s.HostsIn(svc, stage)), s.outOfCountAsCanaries(svc))),
-	}
-	s.noteSetAside(svc, r, roaring.AndNot(s.HostsIn(svc, stage), roaring.Or(s.Excluded(), Hosts(r.CanaryHosts))))
-	return r, nil
+		CanaryHosts:  encodeIfAny(roaring.And(s.outOfCountAsCanaries(svc), s.HostsIn(svc, stage))),
+		IgnoredHosts: encodeIfAny(svc.ignoredAmong(s.countableIn(svc, stage))),
+	}, nil
 }
 
 // newRolloutID differs for each command and subject.
@@ -334,7 +313,6 @@ func (s *State) openWave(svc *Service, open *api.OpenWave) error {
 		if wave == 0 {
 			s.beginTurns(svc, r)
 		}
-		svc.keepWaveHosts(r)
 		r.Waves = append(r.Waves, &api.Wave{Size: uint32(WaveSize(r, wave)), Opened: s.data.Now})
 	case open.RestartBake:
 		r.Waves[wave].Reached = nil
@@ -363,18 +341,6 @@ func (s *State) reachWave(svc *Service, reach *api.ReachWave) error {
 	return nil
 }
 
-func (svc *Service) noteLateFailures(encoded []byte) error {
-	hosts, err := fleet.DecodeHosts(encoded)
-	r := svc.Running()
-	if err != nil {
-		return reject(Invalid, "%v", err)
-	} else if r == nil {
-		return reject(Conflict, "no rollout of %s is running", svc.Name())
-	}
-	r.FailedLateHosts = encodeIfAny(roaring.Or(Hosts(r.FailedLateHosts), hosts))
-	return nil
-}
-
 func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) error {
 	r, err := s.mayAdvance(svc, success.Rollout)
 	if err != nil {
@@ -383,9 +349,6 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 	proven, err := fleet.DecodeHosts(success.ProvenHosts)
 	if err != nil {
 		return reject(Invalid, "%v", err)
-	}
-	if svc.RunsOnce() {
-		return s.succeedOnce(svc, cmd, proven)
 	}
 	counted := Hosts(r.CountedHosts)
 	healthy := int(counted.AndCardinality(proven))
@@ -399,27 +362,20 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 
 	ending := &api.Ending{Outcome: api.Outcome_OUTCOME_SUCCEEDED, Decided: cmd.Decided, HealthyCount: uint32(healthy)}
 	ending.Reason = fmt.Sprintf("%d of %d hosts proved healthy through the last bake", healthy, r.HostCount)
-	s.nameUncounted(r, ending)
+	if ending.Canaries = s.HostNames(Hosts(r.CanaryHosts)); len(ending.Canaries) > 0 {
+		all := int(r.HostCount) + len(ending.Canaries)
+		ending.Reason += fmt.Sprintf(" (%.1f%% of %d, with the %d canaries that are out of the count)",
+			100*float64(healthy)/float64(all), all, len(ending.Canaries))
+	}
+	s.nameIgnored(r, ending)
 	for _, number := range roaring.AndNot(counted, proven).ToArray() {
 		ending.Missing = append(ending.Missing, &api.MissingHost{
 			Name: s.Host(number).Name, Reason: cmp.Or(success.Reasons[number], "gave no proof of health"),
 		})
 	}
-	s.endInSuccess(svc, ending, success.Remember)
-	s.deferMissing(svc, r, proven)
-	otherStages := roaring.AndNot(s.Countable(svc), s.HostsIn(svc, int(r.StageIndex)))
-	if svc.incidentShowedIn(s.RegionsOf(proven)) || !svc.incidentShowedIn(s.RegionsOf(otherStages)) {
-		s.endIncident(svc, api.Incident_KIND_PROGRAMS, OpenWave(r).Opened.FleetMs)
-	}
-	return nil
-}
-
-// endInSuccess ends the running rollout, and makes its release the stable one of its stage.
-func (s *State) endInSuccess(svc *Service, ending *api.Ending, remember bool) {
-	r := svc.Running()
 	s.end(svc, ending)
 	svc.recordSuccess(r)
-	if remember {
+	if success.Remember {
 		svc.rememberSuccess(r)
 	}
 	// A build whose bar was lifted becomes one that hosts may fall back on only now.
@@ -428,7 +384,11 @@ func (s *State) endInSuccess(svc *Service, ending *api.Ending, remember bool) {
 		recall.Superseded = true
 	}
 	svc.markShipped(r)
-	s.sumUpSuccess(svc, r)
+	otherStages := roaring.AndNot(s.Countable(svc), s.HostsIn(svc, int(r.StageIndex)))
+	if svc.incidentShowedIn(s.RegionsOf(proven)) || !svc.incidentShowedIn(s.RegionsOf(otherStages)) {
+		s.endIncident(svc, api.Incident_KIND_PROGRAMS, OpenWave(r).Opened.FleetMs)
+	}
+	return nil
 }
 
 func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
@@ -456,8 +416,7 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 		if failure.Repeatable && cause == api.Cause_CAUSE_DEADLINE {
 			s.giveWay(svc, r)
 		}
-	case cause == api.Cause_CAUSE_OVERTAKEN && svc.BuildLost(r),
-		(cause == api.Cause_CAUSE_RUN_FAILED || cause == api.Cause_CAUSE_RUN_UNKNOWN) && svc.PermittedRun() != nil:
+	case cause == api.Cause_CAUSE_OVERTAKEN && svc.BuildLost(r):
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
 	default:
 		return reject(Conflict, "rollout %s has given no grounds for %v", r.Id, cause)
@@ -476,10 +435,8 @@ func (s *State) endRolledBack(svc *Service, decided *api.Stamp, cause api.Cause,
 		}
 		s.recall(svc, r.Release, hosts, decided)
 	}
-	s.sumUpRollback(svc, cause)
 	s.end(svc, &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: cause, Reason: reason, Decided: decided})
 	svc.ProvisionalEndings, svc.Next = append(svc.ProvisionalEndings, r.Id), nil
-	s.overridePins(svc, "rollout "+r.Id+" was rolled back: "+reason, func(pin *api.Pin) bool { return pin.Release.GetRollout() == r.Id })
 }
 
 // end writes the running rollout's ending. A running rollout has none, and only the command that ends it writes one, so an
@@ -487,11 +444,8 @@ func (s *State) endRolledBack(svc *Service, decided *api.Stamp, cause api.Cause,
 func (s *State) end(svc *Service, ending *api.Ending) {
 	r := svc.Running()
 	ending.Ended, ending.Decided = s.data.Now, cmp.Or(ending.Decided, s.data.Now)
-	s.endSingleRun(svc, ending)
 	r.Ending = ending
-	s.nameSetAside(r, ending)
-	DropHostSets(r)
-	svc.WaveHosts = nil
+	r.CountedHosts, r.CanaryHosts, r.IgnoredHosts, svc.WaveHosts = nil, nil, nil, nil
 	if !TakingTurnsBack(svc.Turns) {
 		svc.Turns = nil
 	}
@@ -520,7 +474,7 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 	var did string
 	switch req.Action {
 	case api.SteerRequest_ACTION_PAUSE:
-		did, r.PausedBy = "paused", cmd.By+fleet.Suffix(": ", req.Reason)
+		did, r.PausedBy = "paused", cmd.By+suffix(": ", req.Reason)
 	case api.SteerRequest_ACTION_RESUME:
 		did, r.PausedBy = "resumed", ""
 	case api.SteerRequest_ACTION_PROMOTE:
@@ -531,7 +485,7 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 		did, OpenWave(r).PromotedBy = "promoted", cmd.By
 	case api.SteerRequest_ACTION_ABORT:
 		did = "aborted"
-		reason := "aborted by " + cmd.By + fleet.Suffix(": ", req.Reason)
+		reason := "aborted by " + cmd.By + suffix(": ", req.Reason)
 		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, reason)
 		if r.StageIndex == 0 && r.Previous != nil {
 			changes := svc.changesIn(r.Release.Sequence-1, r.Release)
@@ -549,6 +503,6 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 	default:
 		return nil, reject(Invalid, "say what to do with rollout %s: pause, resume, promote or abort", r.Id)
 	}
-	s.record(cmd.By, "%s rollout %s of %s%s", did, r.Id, svc.Name(), fleet.Suffix(": ", req.Reason))
+	s.record(cmd.By, "%s rollout %s of %s%s", did, r.Id, svc.Name(), suffix(": ", req.Reason))
 	return r, nil
 }

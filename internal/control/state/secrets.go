@@ -30,15 +30,11 @@ func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
 	if err := errors.Join(fleet.CheckName("the service", secret.Service), fleet.CheckName("the name", secret.Name)); err != nil {
 		return reject(Invalid, "%v", err)
 	}
-	previous := fleet.NewestSecret(s.data.Secrets, secret.Service, secret.Name)
-	if previous != nil && cmd.SameAsSecret != "" && previous.Id == cmd.SameAsSecret {
-		s.recordRoutine(cmd.By, "set secret %s of %s to the value that it has, in version %d", secret.Name, secret.Service, previous.Version)
-		return nil
-	}
 	if proto.Size(&api.Snapshot{Secrets: s.data.Secrets}) > maxSecretStoreBytes {
 		return reject(Conflict, "the fleet's secrets take %d MiB, which is the limit: delete some", maxSecretStoreBytes>>20)
 	}
 	secret = proto.CloneOf(secret)
+	previous := fleet.NewestSecret(s.data.Secrets, secret.Service, secret.Name)
 	secret.Version, secret.ForgeUrl = previous.GetVersion()+1, previous.GetForgeUrl()
 	secret.Set, secret.SetBy = s.data.Now, cmd.By
 	secrets := append(slices.Clone(s.data.Secrets), secret)
@@ -104,11 +100,6 @@ func (svc *Service) liveSettings() []*api.Run {
 	runs := []*api.Run{svc.Spec.Run, svc.next, svc.Running().GetRelease().GetRun()}
 	for _, release := range slices.Concat(svc.Good(), fleet.Releases(svc.Goal)) {
 		runs = append(runs, release.Run)
-	}
-	for _, pin := range svc.Pins { // The goal names a pin's release only from its first wave.
-		if pin.Release != nil {
-			runs = append(runs, pin.Release.Run)
-		}
 	}
 	return runs
 }

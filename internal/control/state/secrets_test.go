@@ -125,19 +125,3 @@ func TestAGoodSecretReplacesARejectedOneButBringsNothingElseBack(t *testing.T) {
 		t.Errorf("setting a secret rolls out %v", run)
 	}
 }
-
-func TestAPinKeepsItsSecretsBeforeItsFirstWave(t *testing.T) {
-	l := withPasswords(t)
-	shipped(l, "v2")
-	order := &api.PinRequest{Release: BuildID("v1"), Count: 1, Reason: "a test"}
-	pin := l.Must(&api.Command{By: "ann", Kind: &api.Command_Pin{Pin: order}}).Rollout
-	l.Must(&api.Command{Kind: &api.Command_StepPin{StepPin: &api.PinStep{Pin: pin, Step: &api.PinStep_Open{Open: hostsUpTo(1)}}}})
-	for i := range 20 {
-		l.Must(setSecret("main", fmt.Sprint("main-", i+2)))
-		shipped(l, fmt.Sprint("later", i))
-	}
-	l.Must(&api.Command{Kind: &api.Command_StepPin{StepPin: &api.PinStep{Pin: pin, Step: &api.PinStep_Switch{Switch: hostsUpTo(1)}}}})
-	if got := l.SecretsFor(l.Host(1), ServiceName, []string{"main-1"}); len(got) != 1 {
-		t.Errorf("the pinned host cannot get its secret, since only %s are kept", secretIDs(l.Secrets()))
-	}
-}

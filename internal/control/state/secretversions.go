@@ -139,7 +139,6 @@ func (s *State) rollBackSecret(svc *Service, cmd *api.Command, req *api.Rollback
 		svc.Changes = slices.Insert(svc.Changes, 0, change)
 	}
 	w := orderedWithdrawal(cmd, cmp.Or(svc.Rollout(change.Rollout), svc.Latest()))
-	s.sumUpFailure(svc, w.bad.Release.Sequence)
 	change.State = api.SettingsChange_STATE_REJECTED
 
 	switch r := svc.Running(); {
@@ -154,13 +153,12 @@ func (s *State) rollBackSecret(svc *Service, cmd *api.Command, req *api.Rollback
 	left := svc.stableReleases()
 	svc.swapVersion(hasIt, previous)
 	s.recallReplaced(svc, left, w.decided)
-	s.overridePins(svc, "secret "+bad.Name+" was "+w.reason, func(pin *api.Pin) bool { return hasIt(pin.Release) || hasIt(pin.Former) })
 	s.refillGates(svc)
 	s.markSuccessesWithdrawn(svc, w, func(r *api.Release) bool {
 		stillGood := slices.ContainsFunc(svc.Good(), func(good *api.Release) bool { return good.Sequence == r.Sequence })
 		return hasIt(r) && !stillGood && broughtOnlyIt(svc.Rollout(r.Rollout))
 	})
-	s.record(cmd.By, "rolled secret %s of %s back from version %d to %d%s", bad.Name, svc.Name(), bad.Version, previous.Version, fleet.Suffix(": ", req.Reason))
+	s.record(cmd.By, "rolled secret %s of %s back from version %d to %d%s", bad.Name, svc.Name(), bad.Version, previous.Version, suffix(": ", req.Reason))
 	return w.bad, nil
 }
 

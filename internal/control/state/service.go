@@ -6,7 +6,6 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/judge"
@@ -14,8 +13,8 @@ import (
 )
 
 // maxServices limits the services that exist at once. Deleted ones do not count: their records are kept so that a host
-// which was offline still learns to stop them. It is a variable for the sake of tests.
-var maxServices = 10_000
+// which was offline still learns to stop them.
+const maxServices = 1000
 
 // A Service is all that the log holds about one service.
 type Service struct {
@@ -27,9 +26,6 @@ type Service struct {
 	// selected has, for each stage, the members whose labels put them there. It is as recent as members.
 	selected []*roaring.Bitmap
 
-	// notedIndex is that of its newest entry in State.recent.
-	notedIndex uint64
-
 	// The rest is derived from the record.
 	bars   map[string]*api.Bar         // by build
 	runsOf map[string][]*api.CanaryRun // those that have ended, by build
@@ -38,38 +34,27 @@ type Service struct {
 	// next is the settings that the next build gets, and nextDigest names them.
 	next       *api.Run
 	nextDigest string
-	// reserved is what bytesToReserve returned when notedIndex was reservedAsOf.
-	reserved, reservedAsOf uint64
-
-	lateFault lateFault
-	branch    *judge.Branch
-	line      judge.Line
-	agenda    []judge.Job
+	branch     *judge.Branch
+	line       judge.Line
+	agenda     []judge.Job
 	// needed has the entries without whose builds the train or the search cannot go on.
 	needed    map[*judge.Entry]bool
 	reversals []reversal
-	obstacles []obstacle
 }
 
 func newService(record *api.ServiceRecord) *Service {
 	svc := &Service{ServiceRecord: record}
 	svc.forgetMembers()
-	svc.index(everyField)
+	svc.index()
 	svc.derive()
 	return svc
 }
 
 // index makes the lookups into the service's record. Every controller does so, so no rule belongs here.
-func (svc *Service) index(changed func(field protoreflect.Name) bool) {
-	if changed("canary_runs") {
-		svc.indexCanaryRuns()
-	}
-	if changed("bars") {
-		svc.indexBars()
-	}
-	if changed("commits") {
-		svc.indexNewCommits()
-	}
+func (svc *Service) index() {
+	svc.indexCanaryRuns()
+	svc.indexBars()
+	svc.indexCommits()
 	svc.next = nil
 }
 
@@ -113,24 +98,21 @@ func at[T any](list []*T, i int) *T {
 }
 
 // Hosts decodes a set of hosts that this package encoded, and which is therefore known to be well formed.
-func Hosts(encoded []byte) *roaring.Bitmap { return fleet.MustDecodeHosts(encoded) }
+func Hosts(encoded []byte) *roaring.Bitmap {
+	set, err := fleet.DecodeHosts(encoded)
+	if err != nil {
+		panic("replicated state: " + err.Error())
+	}
+	return set
+}
 
 // Services returns every service in order of name, deleted ones included: their goals still tell hosts to stop.
-func (s *State) Services() []*Service { return slices.Clone(s.servicesInOrder()) }
-
-func (s *State) servicesInOrder() []*Service {
-	if len(s.inOrder) != len(s.data.Services) {
-		old := s.inOrder
-		s.inOrder = make([]*Service, len(s.data.Services))
-		for i, record := range s.data.Services {
-			if len(old) > 0 && old[0].ServiceRecord == record {
-				s.inOrder[i], old = old[0], old[1:]
-			} else {
-				s.inOrder[i] = s.services[record.Spec.Name]
-			}
-		}
+func (s *State) Services() []*Service {
+	services := make([]*Service, len(s.data.Services))
+	for i, record := range s.data.Services {
+		services[i] = s.services[record.Spec.Name]
 	}
-	return s.inOrder
+	return services
 }
 
 // Service returns a service that has not been deleted.
@@ -170,20 +152,20 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	}
 	wasAbsent := svc == nil || svc.Deleted
 	switch {
-	case wasAbsent && len(s.services) >= maxServices && len(slices.DeleteFunc(s.Services(), (*Service).GetDeleted)) >= maxServices:
+	case wasAbsent && len(slices.DeleteFunc(s.Services(), (*Service).GetDeleted)) >= maxServices:
 		return nil, reject(Conflict, "the fleet has %d services, which is the limit", maxServices)
 	case svc == nil:
 		svc = newService(&api.ServiceRecord{Spec: spec, Stages: []*api.StageRecord{{}}})
 		s.services[spec.Name] = svc
-		place, _ := slices.BinarySearchFunc(s.data.Services, spec.Name, func(r *api.ServiceRecord, name string) int { return cmp.Compare(r.Spec.Name, name) })
-		s.data.Services = slices.Insert(s.data.Services, place, svc.ServiceRecord)
+		s.data.Services = append(s.data.Services, svc.ServiceRecord)
+		slices.SortFunc(s.data.Services, func(a, b *api.ServiceRecord) int { return cmp.Compare(a.Spec.Name, b.Spec.Name) })
 	case !proto.Equal(svc.Spec.Hosts, spec.Hosts):
 		if r := svc.Running(); r != nil {
 			return nil, reject(Conflict, "the hosts of %s cannot change while rollout %s is counting them: "+
 				"freeze the service, and wait for it or abort it", spec.Name, r.Id)
 		}
 	}
-	if err := cmp.Or(svc.checkSecretsUsable(spec.Run), svc.checkOnceStays(spec.Run)); err != nil {
+	if err := svc.checkSecretsUsable(spec.Run); err != nil {
 		return nil, err
 	}
 	if err := svc.checkRoomInGoal(spec); err != nil {
@@ -201,19 +183,15 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	if !proto.Equal(withoutForge(svc.Spec.Source), withoutForge(spec.Source)) {
 		s.sourceChanged(svc, spec.Source)
 	}
-	if svc.Spec.Source.GetBranch() != spec.Source.GetBranch() {
-		svc.HeadOfOtherBranch = true
-	}
 	s.tieSiteSecrets(spec)
 	s.noteFileChanges(svc, cmd.By, spec)
 	s.applyForge(svc, spec)
 	s.applySettings(svc, cmd, spec.Run)
-	s.comeAfter(svc, spec.After)
 	svc.Spec, svc.Deleted = spec, false
 	svc.forgetMembers()
 	s.regroup(svc, svc.Running())
 	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(spec.Notify, n.Url) })
-	if wasAbsent && cmd.Forgotten && !s.HasEveryDurableEntry() {
+	if wasAbsent && cmd.Forgotten && !s.hasEveryDurableEntry() {
 		svc.noteLoss(true)
 		svc.Loss.KnownRevision = 0
 	}
@@ -226,9 +204,6 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 
 // checkRoomInGoal refuses a service file under which the goal would repeat the settings of earlier releases too often.
 func (svc *Service) checkRoomInGoal(next *api.Service) error {
-	if !svc.hasRoomForPins(next, 0) {
-		return reject(Conflict, "with this file, the goal of %s would be too large for its pins: end some first", svc.Name())
-	}
 	most := fleet.MaxRunBytes(next)
 	if svc.Goal == nil || most >= fleet.MaxRunBytes(svc.Spec) {
 		return nil
@@ -243,9 +218,6 @@ func (svc *Service) checkRoomInGoal(next *api.Service) error {
 }
 
 func (s *State) deleteService(svc *Service, cmd *api.Command) {
-	if svc.Loss != nil {
-		s.noteLostRuns(svc, cmd)
-	}
 	if svc.Running() != nil {
 		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, cmd.By+" deleted the service")
 	}
@@ -255,10 +227,7 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	svc.ShippedSeq, svc.ThawedSeq, svc.FloorSeq, svc.FloorSettlesMs, svc.UnreadSinceMs = 0, 0, 0, 0, 0
 	svc.CanaryGroups, svc.CanaryRounds, svc.DoubtedHosts, svc.Incidents = nil, nil, nil, nil
 	svc.setCanaryRuns(nil)
-	svc.Outbox, svc.Changes, svc.Recalls, svc.DueRollback = nil, nil, nil, nil
-	svc.Pins, svc.Lives = nil, nil
-	s.comeAfter(svc, nil)
-	svc.PushedJobs, svc.CiBuildsTrees = nil, false
+	svc.Outbox, svc.Changes, svc.Recalls = nil, nil, nil
 	s.dropSecrets(func(secret *api.Secret) bool { return secret.Service == svc.Name() })
-	s.record(cmd.By, "deleted service %s%s", svc.Name(), fleet.Suffix(": ", cmd.GetDeleteService().GetReason()))
+	s.record(cmd.By, "deleted service %s%s", svc.Name(), suffix(": ", cmd.GetDeleteService().GetReason()))
 }

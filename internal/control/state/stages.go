@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/orders"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -130,7 +129,7 @@ func (s *State) placedIn(svc *Service, stage int, counting *api.Rollout) *roarin
 	s.Members(svc)
 	moving := roaring.Xor(Hosts(svc.Stages[stage].Hosts), svc.selected[stage])
 	if !moving.IsEmpty() {
-		moving.And(CountableIn(counting))
+		moving.And(roaring.Or(Hosts(counting.GetCountedHosts()), Hosts(counting.GetIgnoredHosts())))
 	}
 	return roaring.Xor(svc.selected[stage], moving)
 }
@@ -257,7 +256,6 @@ func (svc *Service) waveAssignment(r *api.Rollout) *api.Assignment {
 	stage := int(r.StageIndex)
 	a := svc.stageAssignment(stage, svc.WaveHosts)
 	a.Release, a.Fallback, a.OlderGood = r.Release, svc.StableIn(stage), svc.olderGoodIn(stage, r.Release)
-	a.BakeMs = r.Policy.GetBakeMs()
 	if InLastWave(r) && stage < svc.lastStage() {
 		a.Hosts = svc.Stages[stage].Hosts
 	} else {
@@ -331,14 +329,6 @@ func (svc *Service) SoakEndsMs(stage int, w *api.WaitingRelease) int64 {
 	return w.Since.FleetMs + svc.Spec.Stages[stage].SoakMs
 }
 
-// byStages stands for whoever ordered a rollout that follows a success in the stage before.
-const byStages = "stages"
-
-// StartedByTrain reports whether a rollout began without an order.
-func StartedByTrain(r *api.Rollout) bool {
-	return r.OrderedBy == orders.ByTrain || r.OrderedBy == byStages
-}
-
 // enterStage starts a rollout of a release that has passed a gate. The window is left to the leader, because controllers
 // of different versions may have different rules for a time zone.
 func (s *State) enterStage(svc *Service, enter *api.EnterStage) (*api.Rollout, error) {
@@ -351,12 +341,12 @@ func (s *State) enterStage(svc *Service, enter *api.EnterStage) (*api.Rollout, e
 	case svc.Running() != nil || svc.FrozenBecause != "":
 		return nil, reject(Conflict, "%s is frozen, or has a running rollout", svc.Name())
 	}
-	r, err := s.newRollout(svc, stage, byStages, proto.CloneOf(w.Release))
+	r, err := s.newRollout(svc, stage, "stages", proto.CloneOf(w.Release))
 	if err != nil {
 		return nil, err
 	}
 	r.ApprovedBy = w.ApprovedBy
-	r.ChosenBecause = "it succeeded in stage " + svc.Spec.Stages[stage-1].Name + fleet.Suffix(", and was approved by ", w.ApprovedBy)
+	r.ChosenBecause = "it succeeded in stage " + svc.Spec.Stages[stage-1].Name + suffix(", and was approved by ", w.ApprovedBy)
 	svc.addRollout(r)
 	return r, nil
 }
@@ -373,7 +363,7 @@ func (s *State) approve(svc *Service, by string, req *api.ApproveRequest) (*api.
 	}
 	w.ApprovedBy, w.ApprovedDespite = by, strings.Join(svc.obsoleteBecause(stage, w.Release), "; ")
 	s.record(by, "approved %s%s of %s for stage %s%s", fleet.DescribeRelease(w.Release, svc.StableIn(stage)),
-		fleet.Suffix(", of commit ", fleet.Short(w.Release.Commit)), svc.Name(), svc.Spec.Stages[stage].Name, fleet.Suffix(": ", req.Reason))
+		suffix(", of commit ", fleet.Short(w.Release.Commit)), svc.Name(), svc.Spec.Stages[stage].Name, suffix(": ", req.Reason))
 	return cmp.Or(svc.Rollout(w.Release.Rollout), svc.Latest()), nil
 }
 

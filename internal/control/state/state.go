@@ -11,15 +11,13 @@
 //   - a canary run ends once, runs only a ready build that is not barred, and passes only after a whole bake;
 //   - a train leaves out no commit that is live, and no other unless it is held or needs one that is;
 //   - a release enters a stage only after its success in the one before, its soak and its approval, and never after a newer one;
-//   - no rollout or canary run starts with a commit that is neither live nor ignored in an earlier service;
-//   - a build with run.once gets a second permit only after a person's order;
 //   - a goal follows from its service's record, and every different goal has a higher epoch;
 //   - no release is taken from a host until the leader has seen the permits for it run out.
 //
 // The log keeps results and operators' orders. Suspects, culprits, reverts and the order of work are derived from those after
 // every command: start at line.go.
 //
-// A rule that changes any service but the command's own must call markChanged, as refresh does. It replaces, and never changes,
+// A rule that changes any service but the command's own must set its ChangedIndex, as refresh does. It replaces, and never changes,
 // nodes, goals, releases, member lists, bars, receipts, audit records, canary runs that have ended and rollouts whose ending is final.
 // Otherwise the change does not reach the log.
 //
@@ -36,14 +34,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/members"
-	"github.com/fleetwave/fleetwave/internal/control/orders"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 const (
 	// format is the version of the snapshot's layout.
 	format = 2
+
+	// maxSentenceBytes limits the text of a receipt or an audit record, since both quote what an operator sent.
+	maxSentenceBytes = 2000
 
 	// serialJump is added to the serial after an election that may have lost entries. It exceeds the number of changes
 	// that can be lost, so no epoch or version is ever used twice.
@@ -57,15 +56,15 @@ type State struct {
 	data *api.Snapshot
 
 	// The remaining fields are indexes over data, and are rebuilt when a snapshot is restored.
-	*members.Registry
-	orders   *orders.Book
+	*directory
+	revoked  *revocations
 	services map[string]*Service
-	// inOrder has the same, unless some have been added or removed since it was made.
-	inOrder []*Service
-	// recent has every service, and some more than once, in order of their last change.
-	recent []recentChange
+	receipts map[receiptKey]*api.OrderReceipt
 	// underived has the services whose records have been replaced since the last Derive.
 	underived map[string]bool
+
+	// recorded says that the command that is being applied has added to the audit record.
+	recorded bool
 }
 
 // A Result is the answer to a command.
@@ -77,7 +76,7 @@ type Result struct {
 	// SecretVersion is the version that the command gave a secret.
 	SecretVersion uint32
 	// Enrolled has an entry for each enrolment in the command.
-	Enrolled []members.Enrolled
+	Enrolled []Enrolled
 }
 
 // New returns the state before any command.
@@ -129,9 +128,6 @@ func (s *State) Now() *api.Stamp { return s.data.Now }
 // JumpedAt is the number of the last command that began a term which may have lost entries.
 func (s *State) JumpedAt() uint64 { return s.data.JumpedAt }
 
-// History is Snapshot.history.
-func (s *State) History() string { return s.data.History }
-
 // Serial rises with every change.
 func (s *State) Serial() uint64 { return s.data.Serial }
 
@@ -148,11 +144,9 @@ func (s *State) Apply(index uint64, cmd *api.Command) Result {
 	}
 	s.data.DecidedIndex = index
 	s.data.Serial++
-	var result Result
-	s.orders.CarryOut(cmd, s.Node(cmd.By).GetRole(), func() orders.Answer {
-		result = s.carryOut(cmd)
-		return orders.Answer{Err: result.Err, Rollout: result.Rollout, SecretVersion: result.SecretVersion}
-	})
+	receipt := newReceipt(cmd)
+	result := s.carryOutOnRecord(cmd)
+	s.keepReceipt(receipt, result)
 	if svc := s.services[cmd.Service]; svc != nil && result.Err == nil {
 		s.keepHistoryInBudget(svc)
 	}
@@ -180,33 +174,31 @@ func (s *State) carryOut(cmd *api.Command) Result {
 	case *api.Command_MergeMemberList:
 		s.mergeLateMemberList(cmd.By, kind.MergeMemberList)
 	case *api.Command_Enrol:
-		return Result{Enrolled: s.editMembers().EnrolAll(kind.Enrol.GetEnrolments())}
+		return Result{Enrolled: s.enrolAll(kind.Enrol.GetEnrolments())}
 	case *api.Command_Introduce:
-		s.editMembers().Introduce(kind.Introduce)
+		s.introduce(kind.Introduce)
 	case *api.Command_MoveNode:
-		err = s.editMembers().MoveNode(kind.MoveNode)
+		err = s.moveNode(kind.MoveNode)
 	case *api.Command_ChangeNode:
-		err = s.editMembers().ChangeNode(cmd.By, kind.ChangeNode)
-	case *api.Command_HostsAreBack:
-		err = s.editMembers().IncludeReturned(byTrain, kind.HostsAreBack)
-	case *api.Command_EndDrains:
-		err = s.editMembers().EndDrains(byTrain, kind.EndDrains)
+		err = s.changeNode(cmd.By, kind.ChangeNode)
 	case *api.Command_Leave:
-		err = s.editMembers().Leave(kind.Leave)
+		err = s.leave(kind.Leave)
 	case *api.Command_ChangeController:
-		err = s.editMembers().ChangeController(cmd.By, kind.ChangeController)
+		err = s.changeController(cmd.By, kind.ChangeController)
 	case *api.Command_CreateToken:
-		err = s.editMembers().CreateToken(cmd.By, kind.CreateToken)
+		err = s.createToken(cmd.By, kind.CreateToken)
 	case *api.Command_RevokeTokens:
-		s.editMembers().RevokeTokens(cmd.By)
+		s.data.Tokens = nil
+		s.reissueMemberList(func(r *api.MemberList) { r.TokenRevocations++ })
+		s.record(cmd.By, "revoked every token")
 	case *api.Command_SetAccess:
-		err = s.editMembers().SetAccess(cmd.By, kind.SetAccess)
+		err = s.setAccess(cmd.By, kind.SetAccess)
 	case *api.Command_SetLimits:
-		err = s.editMembers().SetLimits(cmd.By, kind.SetLimits)
+		err = s.setLimits(cmd.By, kind.SetLimits)
 	case *api.Command_RotateKeys:
-		err = s.editMembers().RotateKeys(cmd.By, kind.RotateKeys)
+		err = s.rotateKeys(cmd.By, kind.RotateKeys)
 	case *api.Command_RetireKeys:
-		err = s.editMembers().RetireKeys(cmd.By, kind.RetireKeys)
+		err = s.retireKeys(cmd.By, kind.RetireKeys)
 	case *api.Command_SetSecret:
 		if err = s.setSecret(cmd, kind.SetSecret); err == nil {
 			return Result{SecretVersion: fleet.NewestSecret(s.data.Secrets, kind.SetSecret.Service, kind.SetSecret.Name).GetVersion()}
@@ -222,7 +214,7 @@ func (s *State) carryOut(cmd *api.Command) Result {
 	case *api.Command_Note:
 		s.record(cmd.By, "%s", kind.Note)
 	default:
-		if err = cmp.Or(s.checkExpected(cmd), s.checkOrderOfServices(cmd), s.checkDrained(cmd)); err == nil {
+		if err = cmp.Or(s.checkExpected(cmd), s.checkDrained(cmd)); err == nil {
 			return s.changeService(cmd)
 		}
 	}
@@ -235,7 +227,6 @@ func (s *State) changeService(cmd *api.Command) Result {
 	var rollout *api.Rollout
 	var turnBack bool
 	var err error
-	wasLive := liveRelease(s.services[cmd.Service])
 	if spec := cmd.GetApplyService(); spec != nil {
 		svc, err = s.applyService(cmd, spec)
 	} else if svc = s.services[cmd.Service]; svc != nil && cmd.GetSettleEnding() != nil { // The service may have been deleted.
@@ -250,9 +241,7 @@ func (s *State) changeService(cmd *api.Command) Result {
 	if turnBack && svc.EndedIndex == svc.ChangedIndex {
 		svc.EndedIndex = s.data.Index
 	}
-	s.noteLives(svc, cmd.Lives)
 	s.refresh(svc)
-	s.keepOrder(svc, cmd, wasLive)
 	if turnBack || RollsBack(cmd) {
 		svc.RollbackEpoch = svc.Goal.Epoch
 	}
@@ -273,14 +262,6 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.thaw(svc, cmd.By, kind.Thaw)
 	case *api.Command_Keep:
 		return nil, s.keep(svc, cmd, kind.Keep)
-	case *api.Command_Pin:
-		return answerWith(s.pin(svc, cmd, kind.Pin))
-	case *api.Command_Unpin:
-		return answerWith(s.unpin(svc, cmd, kind.Unpin))
-	case *api.Command_StepPin:
-		return nil, s.stepPin(svc, cmd, kind.StepPin)
-	case *api.Command_NoteLives:
-		return nil, nil
 	case *api.Command_RegisterBuild:
 		return nil, s.registerBuild(svc, cmd.By, kind.RegisterBuild)
 	case *api.Command_BuildStored:
@@ -291,9 +272,6 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.observeCommits(svc, kind.ObserveCommits)
 	case *api.Command_FinishCommit:
 		return nil, s.finishCommit(svc, cmd.By, kind.FinishCommit)
-	case *api.Command_FinishAudit:
-		s.finishAudit(svc, cmd, kind.FinishAudit)
-		return nil, nil
 	case *api.Command_FinishRevert:
 		return nil, s.finishRevert(svc, cmd.By, kind.FinishRevert)
 	case *api.Command_Publish:
@@ -333,12 +311,6 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.fail(svc, cmd, kind.Fail)
 	case *api.Command_Rollback:
 		return s.rollback(svc, cmd, kind.Rollback)
-	case *api.Command_FollowRollback:
-		return nil, s.followRollback(svc)
-	case *api.Command_PermitRun:
-		return nil, s.permitRun(svc, kind.PermitRun)
-	case *api.Command_Resolve:
-		return nil, s.resolveRun(svc, cmd.By, kind.Resolve)
 	case *api.Command_Approve:
 		return s.approve(svc, cmd.By, kind.Approve)
 	case *api.Command_EnterStage:
@@ -366,17 +338,7 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_RestartSoak:
 		return nil, s.restartSoak(svc, int(kind.RestartSoak), cmd.SoakFailures)
 	case *api.Command_LetSwitch:
-		return nil, s.letSwitch(svc, kind.LetSwitch, cmd.DeferToo)
-	case *api.Command_ChangeTurns:
-		return nil, s.changeTurns(svc, kind.ChangeTurns)
-	case *api.Command_UncountLeavers:
-		return nil, s.uncountLeavers(svc, kind.UncountLeavers)
-	case *api.Command_NoteLateFailures:
-		return nil, svc.noteLateFailures(kind.NoteLateFailures)
-	case *api.Command_Retest:
-		return nil, svc.addRetest(kind.Retest)
-	case *api.Command_IgnoreSlowHosts:
-		return nil, s.ignoreSlowHosts(svc, kind.IgnoreSlowHosts)
+		return nil, s.letSwitch(svc, kind.LetSwitch)
 	case *api.Command_IgnoreHosts:
 		return nil, s.ignoreHosts(svc, kind.IgnoreHosts)
 	case *api.Command_Notified:
@@ -398,22 +360,25 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	}
 	if len(s.data.MemberList.Servers) == 0 {
 		for _, founder := range begin.GetFounders() {
-			s.editMembers().Introduce(founder)
+			s.introduce(founder)
 		}
 	}
 	_ = s.migrateTo(leastVersion) // This controller supports it.
 	if !begin.GetClockRan() {
-		s.editMembers().AgeTokens()
+		s.ageTokens()
 	}
 	if !begin.GetLostEntries() {
 		return
 	}
 	byOperator := begin.GetByOperator() || s.data.FromBackup
-	s.data.JumpedOnlyByStores = begin.GetByStores() && s.HasEveryDurableEntry()
+	s.data.JumpedOnlyByStores = begin.GetByStores() && s.hasEveryDurableEntry()
 	s.data.Serial = max(s.data.Serial+serialJump, begin.GetMinSerial())
 	s.data.JumpedTo, s.data.JumpedAt = s.data.Serial, s.data.Index
 	s.data.ExtendsPermits, s.data.GrantsLongPermits = true, true // A lost entry may have said so.
-	s.editMembers().RecoverFromLoss(begin.GetMemberList())
+	s.recoverMemberList(begin.GetMemberList())
+	s.skipLostKeySerials()
+	s.data.SpentHostNumbers = max(s.data.MemberList.HostNumberLimit, begin.GetMemberList().GetHostNumberLimit())
+	s.reissueMemberList(func(r *api.MemberList) { r.HostNumberLimit = s.data.SpentHostNumbers })
 	for _, svc := range s.Services() {
 		for _, r := range svc.Unsettled() {
 			if s.chargeLostTime(r, begin) {

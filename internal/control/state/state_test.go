@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/members"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -259,7 +258,7 @@ func TestAnAmnesicTermThatKnowsHowFarItIsBehindAsksNoWallClock(t *testing.T) {
 
 func TestANameHasOneKeyAndOneNumber(t *testing.T) {
 	l := New(t, 3, nil)
-	enrol := func(token, name, key string) members.Enrolled {
+	enrol := func(token, name, key string) state.Enrolled {
 		e := &api.Enrolment{
 			TokenHash: Hash(token), Node: &api.Node{Name: name, Region: "a", Address: "x:1", PublicKey: Hash(key)},
 		}
@@ -446,30 +445,5 @@ func play(l *Log, step byte) {
 		} else {
 			l.Do(&api.Command{Kind: &api.Command_ApplyService{ApplyService: l.Svc().Spec}})
 		}
-	}
-}
-
-// A branch that is cut short has its head queued again.
-func TestADroppedCommitsReleaseStillHasItsAncestors(t *testing.T) {
-	l := New(t, 3, nil)
-	l.Merge("commit-1", "commit-10")
-	l.Built("commit-10")
-	l.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: &api.ObserveCommitsRequest{
-		After: "commit-10", Rewritten: true, Commits: []*api.Commit{{Id: "commit-1"}, {Id: "commit-2"}},
-	}}})
-	id := l.Must(Start("commit-10")).Rollout
-	l.Must(open(id, 0))
-	l.Must(succeed(id, 3))
-	hold := func(commit string) *api.Command {
-		return &api.Command{Kind: &api.Command_HoldCommit{HoldCommit: &api.CommitOrder{Commit: commit, Reason: "a doubt"}}}
-	}
-	rejected(l, hold("commit-1"), "never left out")
-	l.Must(hold("commit-2"))
-
-	l.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: &api.ObserveCommitsRequest{
-		After: "commit-2", Rewritten: true, Fork: "commit-1", Commits: []*api.Commit{{Id: "commit-2"}},
-	}}})
-	if reason := l.Entry("commit-2").HoldReason(); reason != api.Hold_REASON_ORDER {
-		t.Errorf("a held commit that was queued again has the reason %v", reason)
 	}
 }

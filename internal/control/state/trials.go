@@ -20,22 +20,10 @@ func (s *State) beginRound(svc *Service, begin *api.BeginRound) error {
 	if e == nil || e.Next == nil {
 		return reject(Conflict, "commit %s needs no round", fleet.Short(begin.Commit))
 	}
-	if e.Trial = judge.Begin(e, begin.Coin, s.data.Now); !svc.CanAskForBuilds() {
+	if e.Trial = judge.Begin(e, begin.Coin, s.data.Now); svc.BuildsElsewhere() {
 		e.Trial.Open.Built = s.data.Now
 	}
 	return nil
-}
-
-// maxRoundUploads has room for both sides of a round, for several processors.
-const maxRoundUploads = 8
-
-// noteUploadOfRound keeps one side of a commit's open round while the other is uploaded. Its bytes may be those of an old tree that nothing
-// else needs, and the builder would then have to make both again.
-func noteUploadOfRound(c *api.Commit, build string) {
-	if round := c.GetTrial().GetOpen(); round != nil && !slices.Contains(round.Storing, build) {
-		c.Trial = proto.CloneOf(c.Trial)
-		c.Trial.Open.Storing = newest(append(c.Trial.Open.Storing, build), maxRoundUploads)
-	}
 }
 
 // finishRoundBuilds takes a builder's report on both sides of a round.
@@ -43,7 +31,7 @@ func (s *State) finishRoundBuilds(svc *Service, job judge.Job, builder string, d
 	c := job.Commit
 	c.Trial = proto.CloneOf(c.Trial)
 	round := c.Trial.Open
-	round.Builder, round.Built, round.Storing = builder, s.data.Now, nil
+	round.Builder, round.Built = builder, s.data.Now
 	take := func(side *api.Round_Side, build, failure string) {
 		switch {
 		case side.Result != api.CanaryRun_RESULT_UNSPECIFIED: // Only the other side's build had been lost.
@@ -89,15 +77,12 @@ func (svc *Service) canBuild(tree *api.Tree) bool {
 	return len(tree.Without) == 0 || slices.ContainsFunc(svc.line, func(e *judge.Entry) bool { return len(e.Lacks) > 0 && e.Build != "" })
 }
 
-// OpenRound returns the round that a canary run belongs to, or nil if that has ended or the run is part of none. One large release can take a
-// commit out of the line in the middle of a round, and its record then stays as it is: see UntouchedBy.
+// OpenRound returns the round that a canary run belongs to, or nil if that has ended or the run is part of none.
 func (svc *Service) OpenRound(run *api.CanaryRun) *api.Round {
-	c := svc.CommitByID(run.Trial)
-	round := c.GetTrial().GetOpen()
-	if round == nil || round.Number != run.Round || SideOf(round, run).Build != run.Build || svc.shippedLongAgo()(c) {
-		return nil
+	if round := svc.CommitByID(run.Trial).GetTrial().GetOpen(); round != nil && round.Number == run.Round && SideOf(round, run).Build == run.Build {
+		return round
 	}
-	return round
+	return nil
 }
 
 // SideOf returns the side of a round that a run is for.
@@ -118,7 +103,7 @@ func (s *State) takeRuns(svc *Service, runs []*api.CanaryRun) {
 	for _, run := range runs {
 		side := SideOf(c.Trial.Open, run)
 		side.Result, side.FailedOn, side.Failure = run.Result, run.FailedOn, run.Reason
-		if run.Result == api.CanaryRun_RESULT_FAILED && fleet.Includes(svc.DoubtedHosts, run.FailedOn) && !run.Control {
+		if run.Result == api.CanaryRun_RESULT_FAILED && includes(svc.DoubtedHosts, run.FailedOn) && !run.Control {
 			side.Result = api.CanaryRun_RESULT_CANCELLED // Sound releases fail there too.
 		}
 		if run.Control && run.Result == api.CanaryRun_RESULT_FAILED && !run.HadPassed {
@@ -132,7 +117,7 @@ func (s *State) takeRuns(svc *Service, runs []*api.CanaryRun) {
 // becomes that tree's own.
 func (svc *Service) adoptControl(round *api.Round) {
 	for _, e := range svc.line {
-		if control := round.Control; e.Build == control.EarlierBuild && e.Build != control.Build && e.Build != "" {
+		if control := round.Control; e.Build == control.EarlierBuild && e.Build != control.Build && e.Settled != nil {
 			result := proto.CloneOf(e.Settled)
 			result.Build, result.Builder, result.Ended = control.Build, round.Builder, round.Built
 			e.Results = withResult(e.Results, result)
@@ -145,24 +130,13 @@ func (s *State) settleRound(svc *Service, c *api.Commit) {
 	round := c.Trial.Open
 	if bar := svc.Barred(round.Suspect.Build); bar != nil && round.Suspect.Result == api.CanaryRun_RESULT_UNSPECIFIED {
 		round.Suspect.Result, round.Suspect.Failure = api.CanaryRun_RESULT_FAILED, "its build is barred: "+bar.Reason
-		round.Suspect.FailedOn = slices.Clone(bar.ProvedBy) // These very bytes have failed there.
 	}
 	if svc.Barred(round.Control.Build) != nil && round.Control.Result == api.CanaryRun_RESULT_UNSPECIFIED {
 		round.Control.Result = api.CanaryRun_RESULT_CANCELLED
 	}
 	if outcome := judge.Outcome(round); outcome != api.Round_OUTCOME_UNSPECIFIED {
-		round.OnLoneCanary = outcome == api.Round_OUTCOME_LOST && svc.controlRanWhereSuspectFailed(c)
 		s.endRound(svc, c, outcome)
 	}
-}
-
-// controlRanWhereSuspectFailed reports whether both sides of a commit's open round have had the same hosts.
-func (svc *Service) controlRanWhereSuspectFailed(c *api.Commit) bool {
-	round := c.Trial.Open
-	return slices.ContainsFunc(svc.CanaryRuns, func(run *api.CanaryRun) bool {
-		isControl := run.Control && run.Trial == c.Id && run.Round == round.Number
-		return isControl && slices.Equal(run.Hosts, round.Suspect.FailedOn)
-	})
 }
 
 func (s *State) endRound(svc *Service, c *api.Commit, outcome api.Round_Outcome) {
@@ -185,7 +159,7 @@ func (s *State) endRound(svc *Service, c *api.Commit, outcome api.Round_Outcome)
 		}
 	}
 	// The line may want this very tree, and its earlier build may have been spoilt.
-	if side, tip := round.Suspect, svc.line.Entry(svc.CommitByID(round.Suspect.Tree.Commit)); tip != nil && round.Builder != "" {
+	if side, tip := round.Suspect, svc.CommitByID(round.Suspect.Tree.Commit); tip != nil && round.Builder != "" {
 		tip.Results = withResult(tip.Results, &api.BuildResult{
 			Without: side.Tree.Without, Builder: round.Builder, Ended: round.Built, TookMs: round.Built.FleetMs - round.Began.FleetMs,
 			Build: side.Build, BuiltFrom: side.BuiltFrom,
@@ -212,9 +186,7 @@ func (s *State) endIdleRounds(svc *Service) (ended bool) {
 			return dropped || side.Result == api.CanaryRun_RESULT_UNSPECIFIED && round.Built != nil && (unusable || !svc.hasCanaries())
 		}
 		outage := round.OnHosts && svc.Incident(api.Incident_KIND_PROGRAMS) != nil
-		unbuildable := round.Built == nil && !svc.CanAskForBuilds()
-		if !e.OnTrial || outage || unbuildable || svc.line.HasSuspectInControl(e) || svc.RoundIsHeld(round) ||
-			round.Settings != svc.nextDigest || isGone(round.Suspect) || isGone(round.Control) {
+		if !e.OnTrial || outage || round.Settings != svc.nextDigest || isGone(round.Suspect) || isGone(round.Control) {
 			s.endRound(svc, e.Commit, api.Round_OUTCOME_VOID)
 			ended = true
 		}

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -26,7 +24,7 @@ func (svc *Service) turnAssignments(stage int) []*api.Assignment {
 		a.Hosts = fleet.EncodeHosts(roaring.And(Hosts(t.Waiting), Hosts(svc.Stages[stage].Hosts)))
 	}
 	if a.Release != nil {
-		a.Leaving, a.LeaveWithinMs = t.Leaving, svc.lastTurnMs()-t.BeganFleetMs
+		a.Leaving, a.LeaveWithinMs = t.Leaving, t.EndsFleetMs-t.BeganFleetMs
 	}
 	return []*api.Assignment{a}
 }
@@ -44,7 +42,7 @@ func (s *State) beginTurns(svc *Service, r *api.Rollout) {
 func (s *State) beginTurnsBack(svc *Service, recall *api.Recall) {
 	earlier, stable := svc.Turns, svc.Stable()
 	svc.Turns = nil
-	if mayHaveToWait := fleet.BoundsSwitching(svc.Spec.Policy) || len(svc.Followers) > 0; !mayHaveToWait || stable == nil {
+	if !fleet.BoundsSwitching(svc.Spec.Policy) || stable == nil {
 		return
 	}
 	waiting := roaring.AndNot(Hosts(recall.Hosts), s.Canaries(svc))
@@ -57,53 +55,18 @@ func (s *State) beginTurnsBack(svc *Service, recall *api.Recall) {
 	} else {
 		waiting.AndNot(Hosts(earlier.GetWaiting())) // These never had their turn to run the release.
 	}
-	if waiting.IsEmpty() {
-		return
+	if !waiting.IsEmpty() && turns.EndsFleetMs > turns.BeganFleetMs {
+		turns.Waiting = fleet.EncodeHosts(waiting)
+		svc.Turns = turns
 	}
-	turns.Waiting, svc.Turns = fleet.EncodeHosts(waiting), turns
-	if turns.EndsFleetMs <= turns.BeganFleetMs {
-		svc.Turns = s.turnsOfLaterRollbacks(svc)
-	}
-}
-
-// turnsOfLaterRollbacks returns the turns that go on when the earliest of several rollbacks has had its last call, or nil. That call must
-// not stop a shard's last replica which runs another release.
-func (s *State) turnsOfLaterRollbacks(svc *Service) *api.Turns {
-	t, now := svc.Turns, s.data.Now.FleetMs
-	if !fleet.KeepsReplicas(svc.Spec.Policy) || now < t.EndsFleetMs {
-		return nil
-	}
-	later := &api.Turns{Waiting: t.Waiting, Admitted: t.Admitted, BeganFleetMs: t.BeganFleetMs, EndsFleetMs: math.MaxInt64}
-	for _, recall := range svc.Recalls {
-		if slices.Contains(t.Leaving, recall.Release) && now < recall.LastCallFleetMs {
-			later.Leaving, later.EndsFleetMs = append(later.Leaving, recall.Release), min(later.EndsFleetMs, recall.LastCallFleetMs)
-		}
-	}
-	if !TakingTurnsBack(later) {
-		return nil
-	}
-	return later
-}
-
-// lastTurnMs is the fleet time at which the turns of all those rollbacks will be over.
-func (svc *Service) lastTurnMs() int64 {
-	last := svc.Turns.EndsFleetMs
-	for _, recall := range svc.Recalls {
-		if fleet.KeepsReplicas(svc.Spec.Policy) && slices.Contains(svc.Turns.Leaving, recall.Release) {
-			last = max(last, recall.LastCallFleetMs)
-		}
-	}
-	return last
 }
 
 // TakingTurnsBack reports whether the turns are those of a rollback.
 func TakingTurnsBack(t *api.Turns) bool { return len(t.GetLeaving()) > 0 }
 
 // letSwitch gives hosts their turn. With no hosts, it ends the turns.
-func (s *State) letSwitch(svc *Service, encoded, deferToo []byte) error {
+func (s *State) letSwitch(svc *Service, encoded []byte) error {
 	hosts, err := fleet.DecodeHosts(encoded)
-	deferred, malformed := fleet.DecodeHosts(deferToo)
-	err = cmp.Or(err, malformed)
 	t := svc.Turns
 	switch {
 	case err != nil:
@@ -116,14 +79,10 @@ func (s *State) letSwitch(svc *Service, encoded, deferToo []byte) error {
 		}
 	}
 	if hosts.IsEmpty() {
-		svc.Turns = s.turnsOfLaterRollbacks(svc)
+		svc.Turns = nil
 		return nil
-	}
-	if svc.LetsLaterGoFirst() { // The pace is set from here, or the wait would be made up for by all at once.
-		t.BeganFleetMs = min(s.data.Now.FleetMs, t.EndsFleetMs-1)
 	}
 	t.Waiting = encodeIfAny(roaring.AndNot(Hosts(t.Waiting), hosts))
 	t.Admitted = encodeIfAny(roaring.Or(Hosts(t.Admitted), hosts))
-	svc.DeferredHosts = encodeIfAny(roaring.Or(roaring.AndNot(svc.Deferred(), hosts), deferred))
 	return nil
 }

@@ -3,12 +3,10 @@ package statelog
 import (
 	"fmt"
 	"runtime/debug"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/members"
 	"github.com/fleetwave/fleetwave/internal/control/schema"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 )
@@ -17,9 +15,6 @@ import (
 type Writer struct {
 	ahead   *state.State
 	encoder *schema.Encoder
-	// committed is the replica that the batches reach. The two share the nodes up to the serial sharedUpTo.
-	committed  *Replica
-	sharedUpTo uint64
 }
 
 // A Decision is a command that has been evaluated. One that was rejected has a batch too, with the time and the order's receipt.
@@ -45,25 +40,16 @@ func (f *Fault) Unwrap() error { return f.Cause }
 // NewWriter begins a term. The replica must have every batch of earlier terms.
 func NewWriter(r *Replica) *Writer {
 	ahead := r.state.Fork()
-	return &Writer{ahead, schema.NewEncoder(r.table.Clone(), ahead.Data()), r, r.state.Serial()}
+	return &Writer{ahead, schema.NewEncoder(r.table.Clone(), ahead.Data())}
 }
 
 // Decide applies a command on top of all that it has decided before, whether or not that has been committed.
 func (w *Writer) Decide(cmd *api.Command) (*Decision, *Fault) {
-	w.shareNodes()
 	decision, fault := w.evaluate(cmd)
 	if fault != nil {
 		w.startAgain()
 	}
 	return decision, fault
-}
-
-// shareNodes drops the Writer's own copies of the nodes that have been committed. Those are most of a large fleet's state, and a leader
-// under which the fleet enrolled would otherwise hold each twice until its term ended.
-func (w *Writer) shareNodes() {
-	shared := members.Share(w.ahead.Registry, w.committed.state.Registry, w.sharedUpTo)
-	w.encoder.ShareNodes(w.committed.table, shared)
-	w.sharedUpTo = w.committed.state.Serial()
 }
 
 func (w *Writer) evaluate(cmd *api.Command) (d *Decision, fault *Fault) {
@@ -83,14 +69,9 @@ func (w *Writer) evaluate(cmd *api.Command) (d *Decision, fault *Fault) {
 
 // Changes returns the batch for the command that has just been applied to a state, which had this serial before.
 func Changes(encoder *schema.Encoder, s *state.State, serial uint64, cmd *api.Command) (*api.Batch, error) {
-	var services []*api.ServiceRecord
-	for _, svc := range s.ChangedSince(s.Index() - 1) {
-		services = append(services, svc.ServiceRecord)
-	}
-	if own := schema.Service(s.Data(), cmd.Service); own != nil && !slices.Contains(services, own) {
-		services = append(services, own)
-	}
-	return encoder.UpdateBesides(s.UntouchedBy(cmd), s.Data(), s.NodesSince(serial), services)
+	return encoder.Update(s.Data(), s.NodesSince(serial), func(svc *api.ServiceRecord) bool {
+		return svc.Spec.Name == cmd.Service || svc.ChangedIndex == s.Index()
+	})
 }
 
 // startAgain drops a state that a command has left half changed. The table has every earlier decision, and nothing of that command.
@@ -102,7 +83,7 @@ func (w *Writer) startAgain() {
 	}
 	w.ahead = state.Load(data)
 	w.ahead.Derive()
-	w.encoder, w.sharedUpTo = schema.NewEncoder(table, data), 0
+	w.encoder = schema.NewEncoder(table, data)
 }
 
 // Audit checks the Writer's own state and records.

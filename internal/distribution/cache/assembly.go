@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -17,7 +16,6 @@ import (
 type assembly struct {
 	*chunkSet
 	tree     *tree
-	volume   *volume // nil unless the files are in a memory file system of their own
 	writer   writer
 	verified atomic.Pointer[[]fileVersion] // the files' versions at the start of the last verify that passed
 }
@@ -34,69 +32,35 @@ func (c *Copy) newAssembly(root string) *assembly {
 // scan hashes the files that an earlier process left, to find which chunks they hold. It can ignore errors, because
 // whatever failed will fail again in Begin, PutPiece or Verify.
 func (a *assembly) scan() {
-	if a.volume != nil {
-		_ = a.volume.check(context.Background(), false)
-		return
-	}
 	if !a.tree.exists() {
 		return
 	}
 	_ = a.writer.layOut()
 	a.findChunks()
-	if a.missingBytes() > 0 && a.mend() {
+	if a.missingBytes() > 0 && a.tree.part().mend() {
 		a.findChunks()
 	}
 	a.writer.syncFound()
 }
 
 func (a *assembly) findChunks() {
-	_ = a.eachRun(func(first, end int, buf []byte) error {
-		a.tree.viewChunks(first, end, func(chunks []int, plains [][]byte) {
-			if !slices.ContainsFunc(chunks, func(i int) bool { return !a.Has(i) }) {
-				return
-			}
-			for k, matches := range a.manifest.MatchAll(chunks, plains) {
-				if matches {
-					a.add(chunks[k], artifact.Sum(plains[k]))
-				}
-			}
-		})
-		for i := first; i < end; i++ {
-			switch plain := buf[:a.manifest.ChunkLen(i)]; {
-			case a.Has(i):
-			case a.tree.read(plain, a.manifest.ChunkOffset(i)) != nil:
-				a.noteUnreadable(i)
-			case a.manifest.Matches(i, plain):
-				a.add(i, artifact.Sum(plain))
-			}
+	_ = a.manifest.EachChunk(a.tree.workers, func(i int, buf []byte) error {
+		if a.Has(i) {
+			return nil
+		}
+		if a.tree.read(buf, a.manifest.ChunkOffset(i)) != nil {
+			a.noteUnreadable(i)
+		} else if a.manifest.Matches(i, buf) {
+			a.add(i, artifact.Sum(buf))
 		}
 		return nil
 	})
 }
 
-// read fills p from an offset in the stream of all the files. It does not check the bytes.
-func (a *assembly) read(p []byte, offset int64) error {
-	if a.volume != nil {
-		return a.volume.read(p, offset)
-	}
-	return a.tree.read(p, offset)
-}
-
-// settle follows the gain of chunks. If none is missing any more, it syncs the files or freezes them.
-func (a *assembly) settle() error {
-	if a.volume != nil && a.missingBytes() == 0 {
-		return a.volume.check(context.Background(), false)
-	}
-	return a.writer.syncIfDue()
-}
-
 // write stores a verified chunk.
-func (a *assembly) write(i int, plain []byte, sum artifact.Checksum) error {
-	if a.volume != nil {
-		return a.volume.copyIn(i, plain, sum)
-	}
+func (a *assembly) write(i int, plain []byte) error {
 	write := func() error {
-		return a.writer.write(i, a.manifest.ChunkStart(i).File, sum, func() error {
+		return a.writer.write(i, a.manifest.ChunkStart(i).File, artifact.Sum(plain), func() error {
 			return a.tree.writeChunk(i, plain, &a.writer.dirty)
 		})
 	}
@@ -126,7 +90,7 @@ func (a *assembly) readSections(i int, p []byte, offset int) error {
 	if !held {
 		return errMissing(a.manifest, i)
 	}
-	err := a.read(p, a.manifest.ChunkOffset(i)+int64(offset))
+	err := a.tree.read(p, a.manifest.ChunkOffset(i)+int64(offset))
 	if err == nil && sum.With(p, offset) == sum {
 		return nil
 	}

@@ -9,7 +9,6 @@
 //
 //  1. A chunk is held only if this process has seen the durable form give bytes that match the manifest. Nothing on disk
 //     says which chunks are there, so nothing on disk can be wrong about it: after a restart they are hashed again.
-//     A link that a host only passes through is hashed when somebody asks for its build.
 //  2. A copy is whole only when every chunk is held, every file and folder that it needs is synced, its bases' too, and no
 //     file is open for writing, so that it can be run. A host whose disk takes no writes still runs what it finds: see syncFound.
 //  3. Every read is checked. A chunk that has changed on disk is no longer held, and is fetched again.
@@ -20,10 +19,9 @@
 // the only other use of the word "link" here.
 //
 // A build lives in DIR/<build>/, where "record" has its signature and manifest, "tree" its files, "link" its link, and
-// "pieces" other encoded chunks that are being forwarded. On a host, a base has parity too (see protect.go). In this process it is a Copy, which is made of these parts:
+// "pieces" other encoded chunks that are being forwarded. A base may have a mirror too (see mirror.go). In this process it is a Copy, which is made of these parts:
 //
 //	assembly  the files, on disk or in memory; its tree knows how they are laid out, read and written
-//	volume    a file system for one assembly in memory, which is frozen once it is whole
 //	link      the pieces on top of a base
 //	chunkSet  which chunks an assembly or a link holds, and whether it is whole
 //	writer    the order of writes and syncs, which keeps a chunkSet true
@@ -51,7 +49,6 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
-	"github.com/fleetwave/fleetwave/internal/support/frozenfs"
 )
 
 var (
@@ -80,8 +77,6 @@ const (
 	maxHostWorkers = 8
 	// queuedChunks is how many decoded chunks may wait for the disk while all workers decode others.
 	queuedChunks = 2
-	// bufferedBatches is how many batches of chunks can be gathered and hashed at once with ManyBuffers.
-	bufferedBatches = 4
 	// maxRecent is how many of the latest builds are remembered. A new build looks for its chunks in them and in its base.
 	maxRecent = 4
 	// trashPrefix begins the name of a folder that is waiting to be deleted.
@@ -96,16 +91,10 @@ type Options struct {
 	// Seed is set by a store. The cache then uses all cores, keeps builds as links, and spends memory on the indexes that
 	// encoding deltas needs. A host only forwards the deltas that it received.
 	Seed bool
-	// MemoryBytes is how much of its builds a host may assemble in memory, or AutoMemory. It keeps those on its disk as links.
+	// MemoryDir is a folder on a memory file system, which the cache owns. A host that may assemble MemoryBytes of builds
+	// there keeps them on its disk as links.
+	MemoryDir   string
 	MemoryBytes int64
-	// Freeze gives each such build a volume, and HugePages says that those have huge pages.
-	Freeze, HugePages bool
-	// Frozen has, by build, the volumes of an earlier process that programs are running from.
-	Frozen map[string]frozenfs.Handle
-	// MemoryDir is a folder on a memory file system, which the cache owns. Builds go there if they cannot be frozen.
-	MemoryDir string
-	// Memory, if set, returns how many bytes the host has, and how many of those are available.
-	Memory func() (total, available int64)
 	// MayBeRunning, if set, lets the cache take a build's files out of memory when it returns false, to make room for another's.
 	MayBeRunning func(build string) bool
 	// WriteProtect has Verify take the write permission off a build's files. It is for a host that cannot give programs
@@ -113,15 +102,13 @@ type Options struct {
 	WriteProtect bool
 	// Private closes the cache to other users. It is for a host that can show each program its own build in a mount namespace.
 	Private bool
-	// ManyBuffers lets decoded chunks wait in up to 64 MiB of buffers, to be hashed side by side. Seed implies it.
-	ManyBuffers bool
 	// KeepMode leaves the permissions of an existing folder as they are. It is for a cache from which no program is run.
 	KeepMode bool
 	// BeforeStep, if set, is called before each step on the disk, and fails that step by returning an error.
 	BeforeStep func(step Step, path string) error
 }
 
-// Cache holds the builds in one folder, in which it deletes nothing that it did not make. It is safe for concurrent use, and keeps no file on the disk open.
+// Cache holds the builds in one folder, in which it deletes nothing that it did not make. It is safe for concurrent use, and keeps no file open.
 type Cache struct {
 	dir     string
 	disk    disk
@@ -130,23 +117,16 @@ type Cache struct {
 	indexes indexes
 
 	encoding, decoding buffers
-	// expanding bounds the pieces that are being decoded in place, and so the memory of their decoders.
-	expanding chan struct{}
 
 	cannotClone atomic.Bool              // the file system has refused to share blocks between files
 	released    atomic.Bool              // see HasReleased
 	futureBases atomic.Pointer[[]string] // see ExpectBases
 
-	retired              atomic.Pointer[volume] // see retire
-	retirement           *time.Timer
-	tookMemory, gaveBack chan struct{}
-
 	closing    context.Context // ends when Close is called
 	stop       func()
 	background sync.WaitGroup
 
-	admitting sync.Mutex // held while a build's folder is added or removed, or a build is given a base
-	lending   sync.Mutex // held while a build is given memory, or loses it; taken after admitting, and never held while the disk is used
+	admitting sync.Mutex // held while a build's folder is added or removed, or a build is given a base or memory
 	replaying sync.Mutex // held while scratch files are in use
 	emptying  sync.Mutex // held while the trash is deleted
 	mu        sync.Mutex
@@ -154,7 +134,7 @@ type Cache struct {
 	recent    []string // the builds last begun, newest first
 }
 
-// Open opens the cache in dir, creating it if need be. It reads only the manifests, and the links that have parity.
+// Open opens the cache in dir, creating it if need be. It reads only the manifests, and the links that have a mirror.
 func Open(dir string, o Options) (*Cache, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
@@ -165,14 +145,7 @@ func Open(dir string, o Options) (*Cache, error) {
 	if !o.Seed {
 		d.workers = min(d.workers, maxHostWorkers)
 	}
-	d.expanding = make(chan struct{}, d.workers)
-	waiting := queuedChunks
-	if d.hasManyBuffers() {
-		waiting += bufferedBatches * artifact.HashLanes()
-	}
-	d.encoding, d.decoding = newBuffers(d.workers), newBuffers(d.workers+waiting)
-	d.retirement = time.AfterFunc(0, d.freeRetired)
-	d.tookMemory, d.gaveBack = make(chan struct{}, 1), make(chan struct{}, 1)
+	d.encoding, d.decoding = newBuffers(d.workers), newBuffers(d.workers+queuedChunks)
 	d.closing, d.stop = context.WithCancel(context.Background())
 	mode := os.FileMode(0o755) // Whatever the umask, a program's own user must be able to reach its files.
 	if o.Private {
@@ -196,19 +169,19 @@ func Open(dir string, o Options) (*Cache, error) {
 	}
 	for _, e := range entries {
 		// A folder with a bad record is left alone: a program may be running from it, and Begin can use its chunks.
-		if d.findRecord(e.Name()); d.copies[e.Name()] == nil {
-			d.disk.mendFile(filepath.Join(dir, e.Name(), recordName))
-			d.findRecord(e.Name())
+		id, isMirror := strings.CutSuffix(e.Name(), mirrorSuffix)
+		if isMirror && d.copies[id] == nil { // The build's own folder has come earlier in the list.
+			d.disk.mendFile(filepath.Join(dir, id, recordName))
+		}
+		if d.copies[id] == nil {
+			d.findRecord(id)
 		}
 	}
 	for _, c := range d.all() {
-		c.mendLink()
+		c.mendForm()
 		c.findLink()
 		c.findMemory()
 		c.encoder.pieces.discardLater()
-	}
-	if o.Memory != nil {
-		go d.watchMemory()
 	}
 	return d, nil
 }
@@ -243,14 +216,6 @@ func (d *Cache) Close() {
 	d.stop()
 	d.mu.Unlock()
 	d.background.Wait()
-	d.lending.Lock()
-	defer d.lending.Unlock()
-	d.freeRetired()
-	for _, c := range d.all() {
-		if c.volume() != nil {
-			c.releaseMemory()
-		}
-	}
 }
 
 func (d *Cache) inBackground(work func()) {
@@ -324,13 +289,14 @@ func (d *Cache) similarTo(c *Copy, base string) (others []*Copy) {
 	return others
 }
 
-// makeRoom fails unless a build's files fit, if need be after emptying the trash and the piece caches.
+// makeRoom fails unless a build's files fit, if need be after emptying the trash and the piece caches, and removing the mirrors.
 func (d *Cache) makeRoom(c *Copy) error {
 	need := c.files.tree.unallocatedBytes()
 	err := d.checkSpace(need, c)
 	if errors.Is(err, ErrNoSpace) {
 		_ = d.EmptyTrash() // If it fails, the space is still lacking, and that is the error to report.
 		d.discardPieces()
+		d.discardMirrorsFor(need, c)
 		err = d.checkSpace(need, c)
 	}
 	return err
@@ -409,13 +375,10 @@ func (d *Cache) TrashAllBut(ids []string) error {
 		}
 		c.unwanted.CompareAndSwap(nil, new(time.Now()))
 		c.begun.Store(false)
+		c.releaseMemory()
 		if !kept[c.id()] {
 			d.forget(c)
 		}
-		d.lending.Lock()
-		d.retire(c.volume())
-		c.releaseMemory()
-		d.lending.Unlock()
 	}
 	if err := errors.Join(d.trashAllIn(d.dir, kept), d.trashAllIn(d.options.MemoryDir, wanted)); err != nil {
 		return fmt.Errorf("removing old builds: %w", err)
@@ -429,7 +392,7 @@ func (d *Cache) HasReleased() bool { return d.released.Swap(false) }
 func (d *Cache) trashAllIn(dir string, kept map[string]bool) error {
 	return eachEntryOf(dir, func(name, path string) error {
 		ours := dir == d.options.MemoryDir && !trashName.MatchString(name) || isBuildFolder(path)
-		if kept[name] || !ours || d.disk.rename(path, filepath.Join(dir, trashPrefix+rand.Text())) == nil {
+		if kept[strings.TrimSuffix(name, mirrorSuffix)] || !ours || d.disk.rename(path, filepath.Join(dir, trashPrefix+rand.Text())) == nil {
 			return nil
 		}
 		// A full disk may have no room for the new name. What a crash leaves of a build is treated as a damaged copy.
@@ -447,7 +410,7 @@ func isBuildFolder(path string) bool {
 		return false
 	}
 	foreign := func(e os.DirEntry) bool {
-		name := strings.TrimSuffix(strings.TrimSuffix(e.Name(), mirrorSuffix), paritySuffix)
+		name := strings.TrimSuffix(strings.TrimSuffix(e.Name(), mirrorSuffix), ".parity") // Earlier agents kept parity files.
 		return !slices.Contains([]string{recordName, treeName, linkName, piecesName, spareName}, name)
 	}
 	if !slices.ContainsFunc(entries, foreign) {
@@ -497,8 +460,6 @@ func (d *Cache) forget(c *Copy) {
 	defer d.mu.Unlock()
 	delete(d.copies, c.manifest.ID())
 }
-
-func (d *Cache) hasManyBuffers() bool { return d.options.Seed || d.options.ManyBuffers }
 
 // buffers lends a fixed number of buffers, and so bounds both the memory and the cores that their users take.
 type buffers chan []byte

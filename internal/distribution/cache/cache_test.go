@@ -406,7 +406,7 @@ func TestVerifyReportsDamageThatIsRepairedMeanwhile(t *testing.T) {
 	s := sampleTree(t)
 	c := mustFetch(t, open(t, t.TempDir(), Options{}), s)
 	flip(t, c.Dir()+"/bin/server", 0)
-	c.files.changed = func(set *chunkSet, i int, held bool) {
+	c.files.changed = func(set *chunkSet, i int) {
 		if !c.Has(i) {
 			check(t, put(c, s, i))
 		}
@@ -450,15 +450,4 @@ func TestABuildThatHasStoppedArrivingGivesUpItsRoom(t *testing.T) {
 		check(t, err)
 		mustFetch(t, d, next)
 	})
-}
-
-func TestAWatcherCanTellOfALossThatAnEarlierWatcherHasRepaired(t *testing.T) {
-	s := program(t, random(1, 2*chunk))
-	c := mustFetch(t, open(t, t.TempDir(), Options{}), s)
-	defer c.Watch(func(i int) { check(t, put(c, s, i)) })()
-	var seen uint64
-	defer c.Watch(func(int) { seen = c.Losses() })()
-	if c.files.drop(1, 2); !c.Has(1) || seen != 1 {
-		t.Errorf("it has %v, and the watcher saw %d losses", c.Have(), seen)
-	}
 }

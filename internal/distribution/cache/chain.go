@@ -11,8 +11,6 @@ import (
 	"runtime"
 	"slices"
 	"time"
-
-	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
 // A chain is a link, its base, that one's base and so on, down to a build that is assembled on disk. This file decides
@@ -21,13 +19,9 @@ const (
 	// A base with this many links in its chain is assembled on disk, in the background. One more link may be added meanwhile.
 	// A store serves many builds at once, from its disk. A host has its base in memory, and replays the chain only after a reboot.
 	storeLinks = 1
-	hostLinks  = 12
-	// replayWithin is half the time that a host has to serve again. The costs are a slow core's seconds for each GB of a real program.
-	replayWithin = 15.0
-	endsCost     = 2.4 // reading and hashing the bottom of a chain, and hashing its top
-	linkCost     = 0.8 // decoding a link into huge pages
-	// Without those, a link costs this many times as much.
-	smallPagesFactor = 2
+	hostLinks  = 4
+	// replayBytesPerCore is how much of a chain one core decodes in 15 s, which is half the time that a host has to serve again.
+	replayBytesPerCore = 7_500_000_000
 	// maxDecodings bounds the links through which one chunk is read. Each multiplies the chunks that must be decoded.
 	maxDecodings = 2
 	// maxPinned is how long an unwanted base is kept for the sake of a single link.
@@ -41,20 +35,15 @@ func (c *Copy) maxLinks() int {
 	switch d := c.cache; {
 	case d.options.Seed:
 		return storeLinks
-	case d.options.MemoryBytes != 0:
-		return HostLinks(c.manifest.Size(), runtime.GOMAXPROCS(0), d.options.Freeze && d.options.HugePages)
+	case d.options.MemoryBytes > 0:
+		return hostLinksFor(c.manifest.Size(), runtime.GOMAXPROCS(0))
 	}
 	return 0
 }
 
-// HostLinks is how many links a base may have in its chain on a host. With the one that may be added meanwhile, the chain
-// is short enough to be replayed in time after a reboot.
-func HostLinks(size int64, cores int, hugePages bool) int {
-	links := min((replayWithin*float64(cores)*1e9/float64(max(size, 1))-endsCost)/linkCost, hostLinks+1)
-	if !hugePages {
-		links /= smallPagesFactor
-	}
-	return max(int(links)-1, 0)
+// hostLinksFor keeps a chain, with the one link that may be added meanwhile, short enough to be replayed in time after a reboot.
+func hostLinksFor(size int64, cores int) int {
+	return int(min(max(replayBytesPerCore*int64(cores)/max(size, 1)-1, 0), hostLinks))
 }
 
 // base returns the build that c rests on, or nil.
@@ -81,6 +70,7 @@ func (c *Copy) ChainBytes() (bytes int64) {
 		} else {
 			bytes += c.manifest.Size()
 		}
+		bytes += c.mirrorBytes()
 	}
 	return bytes
 }
@@ -152,7 +142,7 @@ func (c *Copy) linkTo(base *Copy) {
 	if c.maxLinks() == 0 || base == nil || c.files.tree.exists() || old != nil && (old.base == base || old.hasPieces()) {
 		return
 	}
-	if base.Links() > c.maxLinks() || !(d.options.Seed || c.makeRoomInMemory()) {
+	if base.Links() > c.maxLinks() || base.Links() == 0 && 2*twinsOf(c.manifest, base.manifest).bytes >= c.manifest.Size() {
 		return
 	}
 	d.admitting.Lock() // so that the base is not being removed
@@ -160,14 +150,14 @@ func (c *Copy) linkTo(base *Copy) {
 	if !base.IsWhole() || c.isClosed() || len(d.restingOn(c)) > 0 {
 		return
 	}
-	if c.discardLinkParity() != nil { // It would put an earlier link in the place of this one.
+	if c.discardMirror() != nil { // It would put an earlier link in the place of this one.
 		return
 	}
 	if old != nil {
 		old.close()
 	}
 	l := c.newLink(base)
-	l.endScan()
+	l.scanned.Store(true)
 	c.setLink(l)
 }
 
@@ -189,17 +179,14 @@ func (d *Cache) isFutureBase(c *Copy) bool {
 // prepareAsBase makes c quick to decode against, and keeps its chain short. On a store it does not block.
 func (c *Copy) prepareAsBase() {
 	d := c.cache
-	c.changeUse(func(*memoryUse) {})
-	if c.IsWhole() && c.decodings() > 0 && c.claimMemory() != nil {
+	if c.IsWhole() && c.claimMemory() != nil && c.decodings() > 0 {
 		_ = c.fillMemory()
 	}
 	if c.decodings() > maxDecodings {
 		_ = c.assembleOnDisk() // If that fails too, whole chunks are fetched in place of deltas.
 	}
-	// A reboot must read the pieces too, so they may not outgrow the build.
-	isLong := c.Links() >= max(c.maxLinks(), 1) || c.ChainBytes() > 2*c.manifest.Size()
-	if c.IsWhole() && isLong {
-		d.inBackground(func() { _ = c.checkpoint() }) // If it fails, the next build on this base tries again.
+	if c.IsWhole() && c.Links() >= max(c.maxLinks(), 1) {
+		d.inBackground(func() { _ = c.assembleOnDisk() }) // If it fails, the next build on this base tries again.
 	}
 	d.startIndex(c)
 }
@@ -215,23 +202,7 @@ func (c *Copy) pinsOldBase() bool {
 }
 
 // assembleOnDisk makes the files on disk the durable form, in place of the link. A whole build stays whole throughout.
-func (c *Copy) assembleOnDisk() error { return c.assembleShowing(nil, func() {}) }
-
-// checkpoint is assembleOnDisk for a base, when nobody is waiting. The link has parity, so the files get theirs before they take its place.
-func (c *Copy) checkpoint() error {
-	return c.assembleShowing(nil, func() {
-		if c.isHostsBase() && c.files.IsWhole() {
-			c.protecting.Lock()
-			defer c.protecting.Unlock()
-			c.protectFiles(false)
-		}
-	})
-}
-
-func (c *Copy) isHostsBase() bool { return !c.cache.options.Seed && len(c.cache.restingOn(c)) > 0 }
-
-// assembleShowing is assembleOnDisk that passes each chunk which it writes to show, if that is set, and calls filled just before the link ends.
-func (c *Copy) assembleShowing(show func(i int, plain []byte), filled func()) error {
+func (c *Copy) assembleOnDisk() error {
 	c.placing.Lock()
 	defer c.placing.Unlock()
 	l := c.link.Load()
@@ -241,13 +212,8 @@ func (c *Copy) assembleShowing(show func(i int, plain []byte), filled func()) er
 	if err := c.cache.makeRoom(c); err != nil {
 		return err
 	}
-	if err := c.fillShowing(c.files, show); err != nil {
+	if err := c.fill(c.files); err != nil {
 		return err
-	}
-	if c.isHostsBase() {
-		if err := c.fillLost(l); err != nil {
-			return err
-		}
 	}
 	if err := c.files.writer.flushNow(); err != nil {
 		return err
@@ -258,33 +224,13 @@ func (c *Copy) assembleShowing(show func(i int, plain []byte), filled func()) er
 			return errMissing(c.manifest, i)
 		}
 	}
-	filled()
 	if err := c.unlink(l); err != nil {
 		return err
 	}
-	if c.isHostsBase() {
+	if len(c.cache.restingOn(c)) > 0 {
 		c.cache.inBackground(func() { c.protect(false) })
 	}
 	return nil
-}
-
-// fillLost gives the files, from memory, the chunks that the link once held. It fails if it cannot. The link and its bases may then be
-// the only way to them: they are dropped after one failed read, and may yet be salvaged.
-func (c *Copy) fillLost(l *link) error {
-	m := c.memory.Load()
-	return cmp.Or(c.manifest.EachChunk(c.cache.workers, func(i int, buf []byte) error {
-		if c.files.Has(i) || !l.isLost(i) {
-			return nil
-		}
-		if m == nil {
-			return errMissing(c.manifest, i)
-		}
-		plain, err := m.readChunk(i, buf)
-		if err != nil {
-			return err
-		}
-		return c.files.write(i, plain, artifact.Sum(plain))
-	}), c.files.settle())
 }
 
 // unlink lets go of a link, once the files on disk hold and have synced all that it does.
@@ -308,20 +254,12 @@ func (c *Copy) unlink(l *link) error {
 }
 
 // fill writes to a every chunk that c holds and a lacks.
-func (c *Copy) fill(a *assembly) error { return c.fillShowing(a, nil) }
-
-func (c *Copy) fillShowing(a *assembly, show func(i int, plain []byte)) error {
+func (c *Copy) fill(a *assembly) error {
 	if err := a.writer.layOut(); err != nil {
 		return err
 	}
 	write := func(i int, plain []byte) error {
-		if a.Has(i) {
-			return nil
-		}
-		if show != nil {
-			show(i, plain)
-		}
-		return cmp.Or(c.cache.closing.Err(), a.write(i, plain, artifact.Sum(plain)), a.writer.syncIfDue())
+		return cmp.Or(c.cache.closing.Err(), a.write(i, plain), a.writer.syncIfDue())
 	}
 	lacks := func(i int) bool { return c.Has(i) && !a.Has(i) }
 	if c.decodings() <= maxDecodings {
@@ -346,7 +284,7 @@ func (c *Copy) fillShowing(a *assembly, show func(i int, plain []byte)) error {
 		}
 		return true
 	}
-	return cmp.Or(c.replay(filled, write), a.settle())
+	return cmp.Or(c.replay(filled, write), a.writer.syncIfDue())
 }
 
 // Scrub reads back all that is durable of the build, down its whole chain, and returns nil only if the build is whole.
@@ -361,8 +299,8 @@ func (c *Copy) ScrubDisk(ctx context.Context) error {
 		c.cache.disk.evict(filepath.Join(below.files.tree.dir, linkName))
 	}
 	err := c.scrubWith(ctx, (*assembly).dropChangedOnDisk)
-	if c.IsWhole() { // An unrelated build rests on a base only until its first pieces have come.
-		c.protectBases(true)
+	for below := c.base(); below != nil; below = below.base() {
+		below.protect(true)
 	}
 	return err
 }
@@ -386,7 +324,6 @@ func (c *Copy) scrub(ctx context.Context, check checkFunc) error {
 			return err
 		}
 	}
-	c.cache.Rescue()
 	if err := c.mendFromMemory(); err != nil {
 		return err
 	}

@@ -2,12 +2,10 @@ package cache
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -38,18 +36,9 @@ func idsOf(builds ...*artifact.Source) (ids []string) {
 	return ids
 }
 
-// deltas has the results of deltaOf. Most tests use the same few builds, and encoding is slow under the race detector.
-var deltas sync.Map
-
 func deltaOf(s, base *artifact.Source, i int) []byte {
-	key := fmt.Sprint(s.Manifest.ID(), base.Manifest.ID(), i)
-	delta, known := deltas.Load(key)
-	if !known {
-		plain, _ := s.ReadChunk(i, nil)
-		delta = base.Index().Delta(plain, s.Manifest.ChunkOffset(i), nil)
-		deltas.Store(key, delta)
-	}
-	return bytes.Clone(delta.([]byte))
+	plain, _ := s.ReadChunk(i, nil)
+	return base.Index().Delta(plain, s.Manifest.ChunkOffset(i), nil)
 }
 
 // fetchOn is fetch for a build that comes as deltas, where they can be decoded.
@@ -76,10 +65,9 @@ func putOn(c *Copy, s, base *artifact.Source) (err error) {
 // fetchChain fetches each build on top of the one before, and keeps only the last two, as a host does.
 func fetchChain(t testing.TB, d *Cache, builds []*artifact.Source) (last *Copy) {
 	t.Helper()
-	last, err := fetch(d, builds[0], "")
-	check(t, err)
-	wantChunks(t, last)
+	last = mustFetch(t, d, builds[0])
 	for n := 1; n < len(builds); n++ {
+		var err error
 		last, err = fetchOn(d, builds[n], builds[n-1])
 		check(t, err)
 		d.background.Wait()
@@ -87,9 +75,6 @@ func fetchChain(t testing.TB, d *Cache, builds []*artifact.Source) (last *Copy) 
 	}
 	return last
 }
-
-// folderLinks is the longest chain of a small build on a host that cannot freeze it.
-const folderLinks = 5
 
 func withMemory(t testing.TB) Options { return Options{MemoryDir: t.TempDir(), MemoryBytes: 1 << 30} }
 
@@ -271,9 +256,9 @@ func TestDamageTravelsUpAChainAndIsRepaired(t *testing.T) {
 		for _, reboot := range []bool{false, true} {
 			d := open(t, t.TempDir(), withMemory(t))
 			top := fetchChain(t, d, builds)
-			parity, _ := filepath.Glob(d.dir + "/*/*" + paritySuffix)
-			for _, path := range parity {
-				check(t, os.Remove(path)) // It would mend the damage before it has travelled.
+			mirrors, _ := filepath.Glob(d.dir + "/*/*" + mirrorSuffix)
+			for _, path := range mirrors {
+				check(t, os.Remove(path)) // They would mend the damage before it has travelled.
 			}
 			damage(get(t, d, builds[1]))
 			if reboot {
@@ -325,12 +310,12 @@ func TestAScrubMendsWhatHoldsNoChunk(t *testing.T) {
 }
 
 func TestAHostsChainIsBoundedAndSurvivesAReboot(t *testing.T) {
-	builds := relinks(t, folderLinks+3, 8)
-	for _, n := range []int{folderLinks, folderLinks + 2} {
+	builds := relinks(t, hostLinks+3, 8)
+	for _, n := range []int{hostLinks, hostLinks + 2} {
 		options := withMemory(t)
 		d := open(t, t.TempDir(), options)
 		c := fetchChain(t, d, builds[:n+1])
-		wantLinks(t, c, (n-1)%folderLinks+1)
+		wantLinks(t, c, (n-1)%hostLinks+1)
 		wantRunnable(t, c, options.MemoryDir)
 		if inMemory, _ := os.ReadDir(options.MemoryDir); len(inMemory) != 2 || len(d.List()) != c.Links()+1 {
 			t.Errorf("it has %d builds in memory, and %d on disk", len(inMemory), len(d.List()))
@@ -362,7 +347,7 @@ func TestOneBadBitInAHostsChainCostsItNoBuild(t *testing.T) {
 	}{
 		"the bottom's files": {0, "tree/server", 7*chunk + 5}, "its record": {0, recordName, 100},
 		"a link's head": {1, linkName, 3}, "a piece": {2, linkName, int64(headBytes(builds[2].Manifest)) + 20},
-		"the parity": {0, treeName + paritySuffix, 100},
+		"a mirror": {0, mirrorOf("../" + builds[0].Manifest.ID() + "/" + treeName), 100},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := open(t, t.TempDir(), withMemory(t))
@@ -463,7 +448,7 @@ func TestLinksThatNameEachOtherMakeNoCircle(t *testing.T) {
 func TestRemovedBuildsLeaveMemory(t *testing.T) {
 	for name, options := range map[string]Options{"a store": {Seed: true}, "a host with build memory": withMemory(t)} {
 		t.Run(name, func(t *testing.T) {
-			builds, d := relinks(t, 3*folderLinks, 8), open(t, t.TempDir(), options)
+			builds, d := relinks(t, 3*hostLinks, 8), open(t, t.TempDir(), options)
 			first := weak.Make(mustFetch(t, d, builds[0]))
 			for n := 1; n < len(builds); n++ {
 				_, err := fetchOn(d, builds[n], builds[n-1])
@@ -549,11 +534,11 @@ func TestPeersCannotFillAStoreByNamingBases(t *testing.T) {
 	d := open(t, t.TempDir(), Options{Seed: true})
 	c := fetchChain(t, d, builds)
 	withRoom(d, spareBytes+2*c.manifest.Size())
-	d.awaitIndex(c.id(), maxIndexWait)
+	d.awaitIndex(c.id())
 	d.background.Wait()
 	wantLinks(t, c, 1)
 	withRoom(d, 1<<40)
-	d.awaitIndex(c.id(), maxIndexWait)
+	d.awaitIndex(c.id())
 	d.background.Wait()
 	wantLinks(t, c, 0)
 }
@@ -566,25 +551,9 @@ func withRoom(d *Cache, bytes int64) {
 }
 
 func TestALargeBuildOnAHostWithFewCoresHasAShortChain(t *testing.T) {
-	for _, c := range []struct{ megabytes, cores, links int }{{40, 2, 12}, {3200, 4, 12}, {3200, 2, 7}, {10_000, 8, 10}, {10_000, 4, 3}, {10_000, 1, 0}} {
-		if got := HostLinks(int64(c.megabytes)*1e6, c.cores, true); got != c.links {
+	for _, c := range []struct{ megabytes, cores, links int }{{40, 2, 4}, {3200, 4, 4}, {3200, 2, 3}, {10_000, 6, 3}, {10_000, 1, 0}} {
+		if got := hostLinksFor(int64(c.megabytes)*1e6, c.cores); got != c.links {
 			t.Errorf("%+v: got %d", c, got)
 		}
 	}
-}
-
-// Without its base the host would fetch whole chunks, and pass those on to neighbours that could have had deltas.
-func TestABuildDoesNotTakeTheMemoryOfTheBaseThatItNeeds(t *testing.T) {
-	builds, options := relinks(t, maxDecodings+4, 4), withMemory(t)
-	base, running, next := builds[maxDecodings+1], builds[maxDecodings+2], builds[maxDecodings+3] // as on a canary
-	options.MemoryBytes = 2 * next.Manifest.Size()
-	options.MayBeRunning = func(build string) bool { return build == running.Manifest.ID() }
-	d := open(t, t.TempDir(), options)
-	wantLinks(t, fetchChain(t, d, builds[:len(builds)-1]), maxDecodings+2)
-	c, err := d.Begin(next.Manifest, signature, base.Manifest.ID())
-	check(t, err)
-	for i := range next.Manifest.NumChunks() {
-		check(t, c.PutPiece(i, deltaOf(next, base, i)))
-	}
-	wantChunks(t, c)
 }

@@ -15,8 +15,8 @@ type chunkSet struct {
 	drops atomic.Uint64
 
 	manifest *artifact.Manifest
-	synced   func()                              // called when the set may have become whole
-	changed  func(s *chunkSet, i int, held bool) // called after a chunk is gained or lost
+	synced   func()                   // called when the set may have become whole
+	changed  func(s *chunkSet, i int) // called after a chunk is gained or lost
 
 	mu        sync.Mutex
 	held      []bool
@@ -27,7 +27,7 @@ type chunkSet struct {
 	closed    bool                // the build has been removed, so no chunk can be added
 }
 
-func newChunkSet(m *artifact.Manifest, synced func(), changed func(*chunkSet, int, bool)) *chunkSet {
+func newChunkSet(m *artifact.Manifest, synced func(), changed func(*chunkSet, int)) *chunkSet {
 	return &chunkSet{
 		manifest: m,
 		held:     make([]bool, m.NumChunks()),
@@ -121,7 +121,7 @@ func (s *chunkSet) set(i int, held bool, sum artifact.Checksum) {
 		s.drops.Add(1)
 	}
 	s.mu.Unlock()
-	s.changed(s, i, held)
+	s.changed(s, i)
 }
 
 // setSynced says whether everything written so far is durable. The build is whole if it is and no chunk is missing.

@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"cmp"
 	"errors"
 	"path/filepath"
 	"sync"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
-	"github.com/fleetwave/fleetwave/internal/support/frozenfs"
 )
 
 // Copy is one build on this disk, whole or not. It is safe for concurrent use. Each of its parts has its own locks.
@@ -29,26 +27,22 @@ type Copy struct {
 	watchers watchers
 	bases    baseList
 	encoder  encoder
-	hasher   hasher
 
-	protecting sync.Mutex   // held while the parity is written
+	protecting sync.Mutex   // held while the mirror is written
 	beginning  sync.Mutex   // held by begin, so that two callers do not do the same work
 	placing    sync.RWMutex // shared while a chunk is put in the durable form; exclusive while that is changed for another
 
 	scanned, filesScanned sync.Once
 
-	begun      atomic.Bool               // Begin has been called, so disk space is reserved for the missing chunks
-	grew       atomic.Pointer[time.Time] // when it was added, or last gained a chunk
-	evicted    atomic.Bool               // its files have been taken out of memory to make room
-	crowdedOut atomic.Bool               // they have been taken out because the host was short of memory
-	unwanted   atomic.Pointer[time.Time] // since when it has been kept only because another build rests on it
-	lastGlance atomic.Pointer[glance]    // see WasDisturbed
-	putting    atomic.Int64              // the calls of Put in progress, whose chunks reach the memory before the disk
-	runnable   atomic.Pointer[assembly]  // the files that last passed Verify
+	begun    atomic.Bool               // Begin has been called, so disk space is reserved for the missing chunks
+	grew     atomic.Pointer[time.Time] // when it was added, or last gained a chunk
+	evicted  atomic.Bool               // its files have been taken out of memory to make room
+	unwanted atomic.Pointer[time.Time] // since when it has been kept only because another build rests on it
+	runnable atomic.Pointer[assembly]  // the files that last passed Verify
 }
 
 func newCopy(d *Cache, m *artifact.Manifest, signature *api.Signed) *Copy {
-	c := &Copy{cache: d, manifest: m, signature: signature, hasher: hasher{manifest: m, lanes: artifact.HashLanes()}}
+	c := &Copy{cache: d, manifest: m, signature: signature}
 	c.grew.Store(new(time.Now()))
 	c.files = c.newAssembly(d.dir)
 	c.encoder = encoder{copy: c, pieces: pieceCache{disk: d.disk, path: filepath.Join(c.files.tree.dir, piecesName), manifest: m}}
@@ -68,23 +62,12 @@ func ServiceOf(signed *api.Signed) string {
 	return signature.Service
 }
 
-// Dir returns the folder of the build's files. Call Verify first: that may have to make them, and decides where. It is "" if they are frozen.
+// Dir returns the folder of the build's files. Call Verify first: that may have to make them, and decides where.
 func (c *Copy) Dir() string {
-	dir, _ := c.Location()
-	return dir
-}
-
-// Location returns where the files are that last passed Verify: in a folder, or frozen. Both are "" if they have been thrown away since.
-func (c *Copy) Location() (dir string, frozen frozenfs.Handle) {
-	a := cmp.Or(c.runnable.Load(), c.files)
-	if a.volume == nil {
-		return a.tree.root(), ""
+	if a := c.runnable.Load(); a != nil {
+		return a.tree.root()
 	}
-	if a.volume.isSpoilt() || !a.volume.enter() {
-		return "", ""
-	}
-	defer a.volume.leave()
-	return "", a.volume.fs.Handle()
+	return c.files.tree.root()
 }
 
 // durable returns the writer of the form in which the build survives a power cut.
@@ -120,7 +103,6 @@ func (c *Copy) begin(baseID string) error {
 	c.beginning.Lock()
 	defer c.beginning.Unlock()
 	if c.IsWhole() {
-		c.cache.inBackground(c.protectSharers) // A power cut may have come first.
 		return nil
 	}
 	base := c.cache.peek(baseID)
@@ -131,13 +113,13 @@ func (c *Copy) begin(baseID string) error {
 		base.scan() // Otherwise the first delta would have to wait for this.
 		base.prepareAsBase()
 	}
-	sharesMost := c.sharesMostWith(base)
-	if err := c.layOut(base, sharesMost); err != nil {
+	if err := c.layOut(base); err != nil {
 		return err
 	}
-	if c.link.Load() != nil || (!sharesMost && c.isWorthFreezing()) {
-		c.claimMemoryForPieces()
+	if base := c.base(); base != nil {
+		c.cache.inBackground(func() { base.protect(false) })
 	}
+	c.claimMemory()
 	for _, other := range c.cache.similarTo(c, baseID) {
 		if err := c.reuseChunksOf(other); err != nil {
 			return err
@@ -146,12 +128,10 @@ func (c *Copy) begin(baseID string) error {
 	return c.settle()
 }
 
-func (c *Copy) layOut(base *Copy, sharesMost bool) error {
+func (c *Copy) layOut(base *Copy) error {
 	c.placing.Lock()
 	defer c.placing.Unlock()
-	if !sharesMost {
-		c.linkTo(base)
-	}
+	c.linkTo(base)
 	if l := c.link.Load(); l != nil {
 		return l.writer.layOut()
 	}
@@ -167,7 +147,7 @@ func (c *Copy) scan() {
 		if l == nil {
 			return
 		}
-		if !l.isHashed() {
+		if !l.scanned.Load() {
 			c.scanLink(l)
 		}
 		if c.files.tree.exists() {
@@ -178,19 +158,9 @@ func (c *Copy) scan() {
 
 // scanLink finds which chunks c's link holds, and those below it that have not been scanned.
 func (c *Copy) scanLink(l *link) {
-	cache := func(i int, plain []byte) error { c.cacheInMemory(i, plain); return nil }
-	if m := c.reserveMemory(); m != nil && m.volume != nil {
-		// A volume hashes what it is given, and so does that for the link too.
-		if c.replay(l.scanned.Load, cache) == nil && c.fill(m) == nil {
-			l.vouchFor(m.volume)
-		}
-	}
-	l.mustHash.Store(true)
-	_ = c.replay(l.isHashed, cache)
-	l.endScan()
-	if m := c.memory.Load(); m != nil {
-		l.dropUnvouched(m)
-	}
+	c.reserveMemory()
+	_ = c.replay(l.scanned.Load, func(i int, plain []byte) error { c.cacheInMemory(i, plain); return nil })
+	l.scanned.Store(true)
 }
 
 // scanFiles is the part of scan that does not involve the base.
@@ -251,20 +221,17 @@ type origin struct {
 
 // store keeps a chunk that the caller has verified. The call that stores the last one also syncs the build.
 func (c *Copy) store(i int, plain []byte, from origin) error {
-	c.cacheInMemory(i, plain)
-	return c.storeDurably(i, plain, artifact.Sum(plain), from)
-}
-
-func (c *Copy) storeDurably(i int, plain []byte, sum artifact.Checksum, from origin) error {
 	// Cache the piece first: storing the chunk announces it to peers, and their first request follows at once.
 	if l := c.link.Load(); len(from.piece) > 0 && len(from.piece) < len(plain) && (l == nil || !l.canRepeat(from)) {
 		c.encoder.pieces.put(pieceKey{i, from.base.id()}, from.piece)
 	}
 	c.grew.Store(new(time.Now()))
-	err := c.place(i, plain, sum, from)
+	c.cacheInMemory(i, plain)
+	err := c.place(i, plain, from)
 	if errors.Is(err, ErrNoSpace) {
 		c.cache.discardPieces()
-		err = c.place(i, plain, sum, from)
+		c.cache.discardMirrorsFor(int64(len(plain)), c)
+		err = c.place(i, plain, from)
 	}
 	if err != nil {
 		return err
@@ -276,13 +243,13 @@ func (c *Copy) storeDurably(i int, plain []byte, sum artifact.Checksum, from ori
 }
 
 // place puts a chunk in the durable form.
-func (c *Copy) place(i int, plain []byte, sum artifact.Checksum, from origin) error {
+func (c *Copy) place(i int, plain []byte, from origin) error {
 	c.placing.RLock()
 	defer c.placing.RUnlock()
 	if l := c.link.Load(); l != nil {
-		return l.write(i, plain, sum, from)
+		return l.write(i, plain, from)
 	}
-	return c.files.write(i, plain, sum)
+	return c.files.write(i, plain)
 }
 
 // id is the build's hash, or "" if c is nil.
@@ -298,10 +265,6 @@ func (c *Copy) settle() error {
 	err := c.durable().syncIfDue()
 	if c.IsWhole() && c.cache.isFutureBase(c) {
 		c.prepareAsBase()
-	}
-	if c.IsWhole() && !c.cache.options.Seed {
-		c.cache.inBackground(func() { c.protectBases(false) })
-		c.cache.inBackground(c.protectSharers)
 	}
 	return err
 }
@@ -340,7 +303,7 @@ func (c *Copy) assembled() *assembly {
 // read fills p from an offset in the stream of all the build's files. It may not check the bytes.
 func (c *Copy) read(p []byte, offset int64) error {
 	if a := c.assembled(); a != nil {
-		return a.read(p, offset)
+		return a.tree.read(p, offset)
 	}
 	return c.readChecked(p, offset)
 }

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -29,17 +28,6 @@ type entry struct {
 	mode         fs.FileMode
 }
 
-// modelDir returns a folder for a syncedDisk, in memory if there is such a place. The model alone says what survives, so a real disk
-// would only make each of thousands of syncs slow.
-func modelDir(t *testing.T) string {
-	dir, err := os.MkdirTemp("/dev/shm", "fleetwave-test-")
-	if err != nil {
-		return t.TempDir()
-	}
-	t.Cleanup(func() { os.RemoveAll(dir) })
-	return dir
-}
-
 var errDead = errors.New("the machine is off")
 
 func newSyncedDisk(cutAt int) *syncedDisk {
@@ -63,9 +51,7 @@ func (p *syncedDisk) beforeStep(step Step, path string) error {
 	p.folders[path] = nil
 	for _, e := range found {
 		info, err := e.Info()
-		if errors.Is(err, fs.ErrNotExist) {
-			continue // Files in memory have /dev/shm above them, in which others' entries come and go.
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		target, _ := os.Readlink(filepath.Join(path, e.Name()))
@@ -93,7 +79,7 @@ func (p *syncedDisk) restore(t *testing.T, from, to string) {
 // wantSurvival checks that a build which was reported whole is whole after a power cut, with no help from the cache.
 func (p *syncedDisk) wantSurvival(t *testing.T, root string, c *Copy) {
 	t.Helper()
-	after := modelDir(t)
+	after := t.TempDir()
 	p.restore(t, root, after)
 	refuse := func(step Step, _ string) error {
 		if step != StepRead && step != StepSync && step != StepRemove {
@@ -112,31 +98,28 @@ const never = 1 << 30
 
 func TestPowerCutAtEveryStep(t *testing.T) {
 	s := sampleTree(t)
-	for cutAt, finished := 0, false; !finished && !t.Failed(); cutAt++ {
-		t.Run(fmt.Sprint(cutAt), func(t *testing.T) {
-			root, p := modelDir(t), newSyncedDisk(cutAt)
-			c, _ := fetch(open(t, root+"/builds", Options{BeforeStep: p.beforeStep}), s, "")
-			after := modelDir(t)
-			p.restore(t, root, after)
-			mustFetch(t, open(t, after+"/builds", Options{}), s)
-			if finished = c != nil && c.IsWhole(); finished {
-				p.wantSurvival(t, root, c)
-			}
-		})
+	for cutAt := 0; ; cutAt++ {
+		root, p := t.TempDir(), newSyncedDisk(cutAt)
+		c, _ := fetch(open(t, root+"/builds", Options{BeforeStep: p.beforeStep}), s, "")
+		after := t.TempDir()
+		p.restore(t, root, after)
+		mustFetch(t, open(t, after+"/builds", Options{}), s)
+		if c != nil && c.IsWhole() {
+			p.wantSurvival(t, root, c)
+			return
+		}
 	}
 }
 
 // A killed process leaves writes that look complete and were never synced.
 func TestKillAtEveryStepAndThenAPowerCut(t *testing.T) {
 	s := sampleTree(t)
-	for cutAt, finished := 0, false; !finished && !t.Failed(); cutAt++ {
-		t.Run(fmt.Sprint(cutAt), func(t *testing.T) {
-			root, p := modelDir(t), newSyncedDisk(cutAt)
-			_, err := fetch(open(t, root+"/builds", Options{BeforeStep: p.beforeStep}), s, "")
-			finished, p.cutAt = err == nil, never
-			c := mustFetch(t, open(t, root+"/builds", Options{BeforeStep: p.beforeStep}), s)
-			p.wantSurvival(t, root, c)
-		})
+	for cutAt, finished := 0, false; !finished; cutAt++ {
+		root, p := t.TempDir(), newSyncedDisk(cutAt)
+		_, err := fetch(open(t, root+"/builds", Options{BeforeStep: p.beforeStep}), s, "")
+		finished, p.cutAt = err == nil, never
+		c := mustFetch(t, open(t, root+"/builds", Options{BeforeStep: p.beforeStep}), s)
+		p.wantSurvival(t, root, c)
 	}
 }
 
@@ -144,37 +127,35 @@ func TestKillAtEveryStepAndThenAPowerCut(t *testing.T) {
 func TestEveryStepMayFailOnce(t *testing.T) {
 	s := sampleTree(t)
 	for _, errno := range []error{syscall.ENOSPC, syscall.EIO} {
-		for failAt, failed := 1, true; failed && !t.Failed(); failAt++ {
-			t.Run(fmt.Sprint(failAt), func(t *testing.T) {
-				var mu sync.Mutex
-				root, p, steps := modelDir(t), newSyncedDisk(never), 0
-				d := open(t, root+"/builds", Options{BeforeStep: func(step Step, path string) error {
-					mu.Lock()
-					defer mu.Unlock()
-					if steps++; steps != failAt {
-						return p.beforeStep(step, path)
-					}
-					if info, err := os.Stat(path); step == StepSync && err == nil && !info.IsDir() {
-						// Linux may drop the pages that it could not write.
-						return errors.Join(errno, os.Truncate(path, 0), os.Truncate(path, info.Size()))
-					}
-					return errno
-				}})
-				c, err := fetch(d, s, "")
-				if failed = steps >= failAt; err != nil && errors.Is(err, ErrNoSpace) != (errno == syscall.ENOSPC) {
-					t.Errorf("step %d failed with %v, and was reported as: %v", failAt, errno, err)
+		for failAt, failed := 1, true; failed; failAt++ {
+			var mu sync.Mutex
+			root, p, steps := t.TempDir(), newSyncedDisk(never), 0
+			d := open(t, root+"/builds", Options{BeforeStep: func(step Step, path string) error {
+				mu.Lock()
+				defer mu.Unlock()
+				if steps++; steps != failAt {
+					return p.beforeStep(step, path)
 				}
-				if c == nil {
-					c, err = d.Begin(s.Manifest, signature, "")
-					check(t, err)
+				if info, err := os.Stat(path); step == StepSync && err == nil && !info.IsDir() {
+					// Linux may drop the pages that it could not write.
+					return errors.Join(errno, os.Truncate(path, 0), os.Truncate(path, info.Size()))
 				}
-				for i := range s.Manifest.NumChunks() {
-					check(t, put(c, s, i))
-				}
-				t.Log(errno, "at step", failAt)
-				wantWhole(t, c)
-				p.wantSurvival(t, root, c)
-			})
+				return errno
+			}})
+			c, err := fetch(d, s, "")
+			if failed = steps >= failAt; err != nil && errors.Is(err, ErrNoSpace) != (errno == syscall.ENOSPC) {
+				t.Errorf("step %d failed with %v, and was reported as: %v", failAt, errno, err)
+			}
+			if c == nil {
+				c, err = d.Begin(s.Manifest, signature, "")
+				check(t, err)
+			}
+			for i := range s.Manifest.NumChunks() {
+				check(t, put(c, s, i))
+			}
+			t.Log(errno, "at step", failAt)
+			wantWhole(t, c)
+			p.wantSurvival(t, root, c)
 		}
 	}
 }
@@ -214,15 +195,14 @@ func TestFileCutShortWhileItIsVerified(t *testing.T) {
 // base is removed. The first build is there from the start.
 type chainTest struct {
 	builds  []*artifact.Source
-	options func(*testing.T) Options
+	options func() Options
 	whole   []*artifact.Source // the builds that have been reported whole, and are still wanted
 }
 
 func eachChainTest(t *testing.T, test func(*testing.T, *chainTest)) {
-	t.Parallel()
-	for name, options := range map[string]func(*testing.T) Options{
-		"store": func(*testing.T) Options { return Options{Seed: true} },
-		"host":  func(t *testing.T) Options { return Options{MemoryDir: modelDir(t), MemoryBytes: 1 << 30} },
+	for name, options := range map[string]func() Options{
+		"store": func() Options { return Options{Seed: true} },
+		"host":  func() Options { return withMemory(t) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -232,14 +212,14 @@ func eachChainTest(t *testing.T, test func(*testing.T, *chainTest)) {
 }
 
 func (ct *chainTest) open(t *testing.T, root string, beforeStep func(Step, string) error) *Cache {
-	options := ct.options(t)
+	options := ct.options()
 	options.BeforeStep = beforeStep
 	return open(t, root+"/builds", options)
 }
 
 // start returns a folder that has the first build, and a model of its disk that has counted no step.
 func (ct *chainTest) start(t *testing.T, cutAt int) (root string, p *syncedDisk) {
-	root, p, ct.whole = modelDir(t), newSyncedDisk(never), nil
+	root, p, ct.whole = t.TempDir(), newSyncedDisk(never), nil
 	mustFetch(t, ct.open(t, root, p.beforeStep), ct.builds[0])
 	p.steps, p.cutAt = 0, cutAt
 	return root, p
@@ -261,7 +241,7 @@ func (ct *chainTest) run(d *Cache) bool {
 // powerCut checks that every build which was reported whole still is, with no help, and returns what is left of the disk.
 func (ct *chainTest) powerCut(t *testing.T, root string, p *syncedDisk) *Cache {
 	t.Helper()
-	after := modelDir(t)
+	after := t.TempDir()
 	p.restore(t, root, after)
 	d := ct.open(t, after, nil)
 	for _, s := range ct.whole {
@@ -272,65 +252,59 @@ func (ct *chainTest) powerCut(t *testing.T, root string, p *syncedDisk) *Cache {
 
 func TestPowerCutAtEveryStepOfAChain(t *testing.T) {
 	eachChainTest(t, func(t *testing.T, ct *chainTest) {
-		for cutAt, finished := 0, false; !finished && !t.Failed(); cutAt++ {
-			t.Run(fmt.Sprint(cutAt), func(t *testing.T) {
-				root, p := ct.start(t, cutAt)
-				finished = ct.run(ct.open(t, root, p.beforeStep))
-				if !ct.run(ct.powerCut(t, root, p)) {
-					t.Fatalf("it cannot go on after a power cut at step %d", cutAt)
-				}
-			})
+		for cutAt, finished := 0, false; !finished; cutAt++ {
+			root, p := ct.start(t, cutAt)
+			finished = ct.run(ct.open(t, root, p.beforeStep))
+			if !ct.run(ct.powerCut(t, root, p)) {
+				t.Fatalf("it cannot go on after a power cut at step %d", cutAt)
+			}
 		}
 	})
 }
 
 func TestKillAtEveryStepOfAChainAndThenAPowerCut(t *testing.T) {
 	eachChainTest(t, func(t *testing.T, ct *chainTest) {
-		for cutAt, finished := 0, false; !finished && !t.Failed(); cutAt++ {
-			t.Run(fmt.Sprint(cutAt), func(t *testing.T) {
-				root, p := ct.start(t, cutAt)
-				finished, p.cutAt = ct.run(ct.open(t, root, p.beforeStep)), never
-				if !ct.run(ct.open(t, root, p.beforeStep)) {
-					t.Fatalf("it cannot go on after a kill at step %d", cutAt)
-				}
-				ct.powerCut(t, root, p)
-			})
+		for cutAt, finished := 0, false; !finished; cutAt++ {
+			root, p := ct.start(t, cutAt)
+			finished, p.cutAt = ct.run(ct.open(t, root, p.beforeStep)), never
+			if !ct.run(ct.open(t, root, p.beforeStep)) {
+				t.Fatalf("it cannot go on after a kill at step %d", cutAt)
+			}
+			ct.powerCut(t, root, p)
 		}
 	})
 }
 
 func TestEveryStepOfAChainMayFailOnce(t *testing.T) {
 	eachChainTest(t, func(t *testing.T, ct *chainTest) {
-		for failAt, failed := int64(1), true; failed && !t.Failed(); failAt++ {
-			t.Run(fmt.Sprint(failAt), func(t *testing.T) {
-				var steps atomic.Int64
-				root, p := ct.start(t, never)
-				d := ct.open(t, root, func(step Step, path string) error {
-					if steps.Add(1) != failAt {
-						return p.beforeStep(step, path)
-					}
-					if info, err := os.Stat(path); step == StepSync && err == nil && !info.IsDir() {
-						// Linux may drop the pages that it could not write.
-						return errors.Join(syscall.EIO, os.Truncate(path, 0), os.Truncate(path, info.Size()))
-					}
-					return syscall.EIO
-				})
-				// A failed read counts as damage, so any of the builds may have to be fetched again.
-				for try := 0; !ct.run(d) || !get(t, d, ct.builds[1]).IsWhole(); try++ {
-					if try == 2 {
-						t.Fatalf("it cannot go on after step %d failed", failAt)
-					}
+		for failAt, failed := int64(1), true; failed; failAt++ {
+			var steps atomic.Int64
+			root, p := ct.start(t, never)
+			d := ct.open(t, root, func(step Step, path string) error {
+				if steps.Add(1) != failAt {
+					return p.beforeStep(step, path)
 				}
-				failed = steps.Load() >= failAt
-				ct.powerCut(t, root, p)
+				if info, err := os.Stat(path); step == StepSync && err == nil && !info.IsDir() {
+					// Linux may drop the pages that it could not write.
+					return errors.Join(syscall.EIO, os.Truncate(path, 0), os.Truncate(path, info.Size()))
+				}
+				return syscall.EIO
 			})
+			// A failed read counts as damage, so any of the builds may have to be fetched again.
+			for try := 0; !ct.run(d) || !get(t, d, ct.builds[1]).IsWhole(); try++ {
+				if try == 2 {
+					t.Fatalf("it cannot go on after step %d failed", failAt)
+				}
+			}
+			failed = steps.Load() >= failAt
+			ct.powerCut(t, root, p)
 		}
 	})
 }
 
 // The base has lost a chunk, and has it back but not synced, since it lacks another.
 func TestALinkIsNotWholeBeforeItsBaseIsSynced(t *testing.T) {
-	ct := &chainTest{builds: relinks(t, 2, 16), options: func(*testing.T) Options { return Options{Seed: true} }}
+	ct := &chainTest{builds: relinks(t, 2, 16), options: func() Options { return Options{Seed: true} }}
 	root, p := ct.start(t, never)
 	d := ct.open(t, root, p.beforeStep)
 	c := fetchChain(t, d, ct.builds)
@@ -348,7 +322,7 @@ func TestALinkIsNotWholeBeforeItsBaseIsSynced(t *testing.T) {
 
 // A build that stops being a link before it is whole is the base of one that is whole.
 func TestALinkEndsOnlyOnceItsFilesAreSynced(t *testing.T) {
-	ct := &chainTest{builds: relinks(t, 3, 16), options: func(*testing.T) Options { return withMemory(t) }}
+	ct := &chainTest{builds: relinks(t, 3, 16), options: func() Options { return withMemory(t) }}
 	root, p := ct.start(t, never)
 	d := ct.open(t, root, p.beforeStep)
 	top := fetchChain(t, d, ct.builds)
@@ -363,7 +337,7 @@ func TestALinkEndsOnlyOnceItsFilesAreSynced(t *testing.T) {
 }
 
 func TestALinkSurvivesAFailureToEndIt(t *testing.T) {
-	ct := &chainTest{builds: relinks(t, 2, 16), options: func(*testing.T) Options { return Options{Seed: true} }}
+	ct := &chainTest{builds: relinks(t, 2, 16), options: func() Options { return Options{Seed: true} }}
 	root, p := ct.start(t, never)
 	var failing atomic.Bool
 	d := ct.open(t, root, func(step Step, path string) error {
@@ -402,25 +376,5 @@ func TestOnlyAHostUsesWhatItFindsOnADiskThatCannotSync(t *testing.T) {
 				t.Fatalf("Verify returned %v", err)
 			}
 		})
-	}
-}
-
-// One failed read drops a chunk from every build of a chain, although the disk still has it.
-func TestABaseThatEndsItsLinkAfterAFailedReadLosesNothing(t *testing.T) {
-	for _, inMemory := range []bool{true, false} {
-		ct := &chainTest{builds: relinks(t, 3, 3), options: func(*testing.T) Options { return withMemory(t) }}
-		root, p := ct.start(t, never)
-		d := ct.open(t, root, p.beforeStep)
-		middle := fetchChain(t, d, ct.builds).base()
-		if middle.base().files.drop(0, 1); !inMemory {
-			middle.memory.Load().drop(0, 1)
-		}
-		if err := middle.checkpoint(); inMemory {
-			check(t, err)
-		}
-		d.background.Wait()
-		check(t, d.Keep(idsOf(ct.builds[1:]...)))
-		ct.whole = ct.builds[1:]
-		ct.powerCut(t, root, p)
 	}
 }

@@ -36,10 +36,8 @@ type link struct {
 	writer  writer
 
 	scanning sync.Mutex
-	scanned  atomic.Bool // whatever an earlier process left in the file has been decoded
-	// On a host, a link that is only a step to a later build is not hashed. If that one matches, all that it took from this one was right.
-	mustHash, hashed atomic.Bool
-	outgrown         atomic.Bool // it saves little, and assembling the build instead has been tried
+	scanned  atomic.Bool // whatever an earlier process left in the file has been hashed
+	outgrown atomic.Bool // it saves little, and assembling the build instead has been tried
 
 	mu         sync.Mutex
 	head       []byte   // what the file must begin with
@@ -59,7 +57,6 @@ func (c *Copy) newLink(base *Copy) *link {
 	t := c.files.tree
 	l := &link{chunkSet: c.newChunkSet(), copy: c, tree: t, path: filepath.Join(t.dir, linkName), base: base, unwatch: func() {}}
 	l.writer = writer{disk: t.disk, dir: t.dir, layout: l, chunks: l.chunkSet, mayStayUnsynced: !c.cache.options.Seed}
-	l.mustHash.Store(c.cache.options.Seed)
 	l.recipes = make([]recipe, c.manifest.NumChunks())
 	l.head = make([]byte, headBytes(c.manifest))
 	l.end = int64(len(l.head))
@@ -124,11 +121,11 @@ func (l *link) canRepeat(from origin) bool {
 }
 
 // write stores the piece from which a verified chunk was made, or else the chunk itself.
-func (l *link) write(i int, plain []byte, sum artifact.Checksum, from origin) error {
+func (l *link) write(i int, plain []byte, from origin) error {
 	if !l.canRepeat(from) {
 		from = origin{piece: plain}
 	}
-	err := l.writer.write(i, 0, sum, func() error {
+	err := l.writer.write(i, 0, artifact.Sum(plain), func() error {
 		s, err := l.appendPiece(i, from.piece)
 		if err == nil {
 			l.setRecipe(i, recipe{s, from.needs})
@@ -243,7 +240,11 @@ func (l *link) readChunk(i int, buf []byte, readBase readFunc) ([]byte, error) {
 		return nil, err
 	}
 	*spare = piece
-	if plain, _, err := l.expand(i, piece, buf, readBase); err == nil && artifact.Sum(plain) == sum {
+	if l.manifest.BaseOf(i, piece) != "" {
+		if plain := l.manifest.DecodeAgain(i, piece, buf, l.base.asBase(readBase), sum); plain != nil {
+			return plain, nil
+		}
+	} else if plain, _, err := l.decode(i, piece, buf, readBase); err == nil {
 		return plain, nil
 	}
 	// The piece is as it was, so the base has changed. A checked read drops the damaged chunk there, and with it this one.
@@ -256,28 +257,76 @@ func (l *link) readChunk(i int, buf []byte, readBase readFunc) ([]byte, error) {
 
 // decode makes chunk i, in buf, from a piece or from none, and checks its hash.
 func (l *link) decode(i int, piece, buf []byte, readBase readFunc) (plain []byte, needs []int, err error) {
-	if plain, needs, err = l.expand(i, piece, buf, readBase); err == nil {
-		plain, err = l.manifest.Decode(i, plain, nil)
-	}
-	return plain, needs, err
-}
-
-// expand is decode without the check.
-func (l *link) expand(i int, piece, buf []byte, readBase readFunc) (plain []byte, needs []int, err error) {
 	m := l.manifest
-	plain = slices.Grow(buf[:0], m.ChunkLen(i))[:m.ChunkLen(i)]
+	buf = slices.Grow(buf[:0], m.ChunkLen(i))[:m.ChunkLen(i)]
 	if j, same := l.same[i]; same && len(piece) == 0 {
-		if readBase(plain, l.base.manifest.ChunkOffset(j)) != nil {
+		if readBase(buf, l.base.manifest.ChunkOffset(j)) != nil {
 			return nil, nil, ErrNoBase
 		}
-		return plain, []int{j}, nil
+		plain, err = m.Decode(i, buf, nil)
+		return plain, []int{j}, err
 	}
-	if l.base == nil {
-		return plain, nil, m.Expand(i, piece, plain, artifact.Base{})
+	if m.BaseOf(i, piece) != "" {
+		return decodeDelta(m, i, piece, buf, l.base, readBase)
 	}
-	taken := chunkList{manifest: l.base.manifest}
-	err = m.Expand(i, piece, plain, l.base.asBase(taken.noting(readBase)))
-	return plain, taken.sorted(), err
+	plain, err = m.Decode(i, piece, buf)
+	return buf[:copy(buf, plain)], nil, err
+}
+
+// each passes every chunk that the link holds to use, in parallel. The first call for a link that an earlier process
+// left finds out which those are.
+func (l *link) each(workers int, readBase readFunc, use func(i int, plain []byte) error) error {
+	l.scanning.Lock()
+	defer l.scanning.Unlock()
+	if !l.scanned.Load() {
+		return l.scan(workers, readBase, use)
+	}
+	return l.manifest.EachChunk(workers, func(i int, buf []byte) error {
+		plain, err := l.readChunk(i, buf, readBase)
+		if err == nil {
+			return use(i, plain)
+		} else if l.Has(i) {
+			return err
+		}
+		return nil
+	})
+}
+
+func (l *link) scan(workers int, readBase readFunc, use func(i int, plain []byte) error) error {
+	err := l.manifest.EachChunk(workers, func(i int, buf []byte) error {
+		if l.Has(i) { // An earlier scan found it.
+			if plain, err := l.readChunk(i, buf, readBase); err == nil {
+				return use(i, plain)
+			}
+		} else if plain := l.find(i, buf, readBase); plain != nil {
+			return use(i, plain)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	_ = l.writer.layOut() // Whatever fails here will fail again in Begin, PutPiece or Scrub.
+	l.writer.syncFound()
+	l.scanned.Store(true)
+	return nil
+}
+
+// find looks for chunk i in the file and then in the base. If it is there, the link holds it from now on.
+func (l *link) find(i int, buf []byte, readBase readFunc) []byte {
+	spare := spareChunks.Get().(*[]byte)
+	defer spareChunks.Put(spare)
+	var offset int64
+	*spare, offset = l.readUnchecked(i, *spare)
+	for _, piece := range [][]byte{*spare, nil} {
+		if plain, needs, err := l.decode(i, piece, buf, readBase); err == nil && l.baseHolds(needs) {
+			l.setRecipe(i, recipe{slot{offset, int32(len(piece)), artifact.Sum(piece)}, needs})
+			l.add(i, artifact.Sum(plain))
+			l.dropIfBaseLacks(i)
+			return plain
+		}
+	}
+	return nil
 }
 
 // readUnchecked returns, in buf, what the head says is the piece of chunk i, and where that is. It is empty if it cannot be read.

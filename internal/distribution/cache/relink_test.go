@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -10,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -18,21 +16,6 @@ import (
 )
 
 var relinkMB = flag.Int64("relink-mb", 200, "the size of the build in BenchmarkRelink")
-
-var relinkHost = flag.String("relink-host", "frozen", "where the benchmarks' host keeps builds: frozen, which takes root, folder or disk")
-
-func hostOptions(b *testing.B) Options {
-	switch *relinkHost {
-	case "disk":
-		return Options{}
-	case "frozen":
-		return freezing(b)
-	}
-	dir, err := os.MkdirTemp("/dev/shm", "fleetwave-bench")
-	check(b, err)
-	b.Cleanup(func() { os.RemoveAll(dir) })
-	return Options{MemoryDir: dir, MemoryBytes: 1 << 40}
-}
 
 // BenchmarkRelink times each pass over a relinked build on its own, beside cp. In a fleet encoding, patching and syncing
 // overlap. Run it with -benchtime 1x. It needs room for three copies under TMPDIR.
@@ -62,9 +45,8 @@ func BenchmarkRelink(b *testing.B) {
 		return path
 	}
 	timed := func(pass string, do func()) {
-		began, cpu := time.Now(), cpuSeconds()
+		began := time.Now()
 		do()
-		b.ReportMetric(cpuSeconds()-cpu, pass+"-cpu-s")
 		b.ReportMetric(time.Since(began).Seconds(), pass+"-s")
 	}
 	cut := func(path string) *artifact.Source {
@@ -78,7 +60,7 @@ func BenchmarkRelink(b *testing.B) {
 	tree := filepath.Join(dir, "builds", old.Manifest.ID(), treeName)
 	check(b, os.MkdirAll(tree, 0o755))
 	check(b, os.Link(filepath.Join(dir, "old", "server"), filepath.Join(tree, "server")))
-	host := open(b, filepath.Join(dir, "builds"), hostOptions(b))
+	host := open(b, filepath.Join(dir, "builds"), Options{})
 	mustFetch(b, host, old)
 	path := write("next", true)
 
@@ -100,72 +82,46 @@ func BenchmarkRelink(b *testing.B) {
 	})
 	b.ReportMetric(float64(sent.Load())/1e6, "upload-MB")
 
-	// The store's base is the same file.
-	stored := filepath.Join(dir, "store", old.Manifest.ID(), treeName)
-	check(b, os.MkdirAll(stored, 0o755))
-	check(b, os.Link(filepath.Join(dir, "old", "server"), filepath.Join(stored, "server")))
-	store := open(b, filepath.Join(dir, "store"), Options{Seed: true})
-	_, err := store.Begin(old.Manifest, signature, "")
+	c, err := host.Begin(m, signature, old.Manifest.ID())
 	check(b, err)
-	timed("store-index", func() { store.awaitIndex(old.Manifest.ID(), time.Hour) })
-	timed("store-upload", func() { // with the reading of the builder's file
-		c, err := store.Begin(m, signature, old.Manifest.ID())
-		check(b, err)
-		check(b, m.EachChunk(4*artifact.HashLanes(), func(i int, buf []byte) error {
-			plain, err := next.ReadChunk(i, buf)
-			return cmp.Or(err, c.Put(i, plain, Arrival{Lingers: c.Arrived().Lingers, Encode: true}))
+	timed("patch", func() {
+		check(b, m.EachChunk(host.workers, func(i int, _ []byte) error {
+			if i == 0 {
+				return nil
+			}
+			return c.PutPiece(i, pieces[i])
 		}))
 	})
-	timed("store-assemble-and-index", func() {
-		store.ExpectBases(idsOf(next))
-		store.background.Wait()
-	})
-	check(b, store.Keep(nil))
+	timed("sync", func() { check(b, c.PutPiece(0, pieces[0])) })
+	timed("verify", func() { check(b, c.Verify(b.Context())) })
 
+	check(b, host.Keep(nil))
 	timed("cp", func() { check(b, exec.Command("cp", "--reflink=never", path, path+".copy").Run()) })
 	timed("cp-sync", func() { check(b, host.disk.sync(path+".copy")) })
-	check(b, os.RemoveAll(filepath.Dir(path)))
-
-	if base := get(b, host, old); base.reserveMemory() != nil {
-		check(b, base.fillMemory()) // as if it had come from the network
-	}
-	// The second time, the build gets the memory that the first has left.
-	for _, round := range []string{"first", "again"} {
-		var c *Copy
-		timed(round+"-patch", func() {
-			var err error
-			c, err = host.Begin(m, signature, old.Manifest.ID())
-			check(b, err)
-			check(b, m.EachChunk(host.workers*artifact.HashLanes(), func(i int, _ []byte) error { return c.Put(i, pieces[i], c.Arrived()) }))
-		})
-		timed(round+"-verify", func() { check(b, c.Verify(b.Context())) })
-		timed(round+"-parity", host.background.Wait)
-		check(b, host.Keep(idsOf(old)))
-	}
-}
-
-func cpuSeconds() float64 {
-	var used syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used)
-	return time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds()
 }
 
 // BenchmarkReboot times a host from opening its cache until its build is verified, at the end of chains of several lengths.
 // Each link is up to a tenth of the build. Run it with -benchtime 1x. It needs room for 22 copies under TMPDIR, and
 // for five in /dev/shm.
 func BenchmarkReboot(b *testing.B) {
+	withMemory := func(b *testing.B) Options {
+		dir, err := os.MkdirTemp("/dev/shm", "fleetwave-bench")
+		check(b, err)
+		b.Cleanup(func() { os.RemoveAll(dir) })
+		return Options{MemoryDir: dir, MemoryBytes: 1 << 40}
+	}
 	dir, data, noise := b.TempDir(), random(1, int(*relinkMB*1e6)), rand.New(rand.NewPCG(1, 2))
-	host, base := open(b, dir, hostOptions(b)), program(b, data)
+	host, base := open(b, dir, withMemory(b)), program(b, data)
 	c := mustFetch(b, host, base)
 	for links := 0; ; links++ {
-		if links <= 1 || links%4 == 0 {
+		if links <= 1 || links%8 == 0 {
 			b.Run(fmt.Sprint("links=", links), func(b *testing.B) {
-				again, _ := open(b, dir, hostOptions(b)).Get(c.id())
+				again, _ := open(b, dir, withMemory(b)).Get(c.id())
 				check(b, again.Verify(b.Context()))
 				b.ReportMetric(float64(again.ChainBytes())/float64(len(data)), "copies-on-disk")
 			})
 		}
-		if links == c.maxLinks() {
+		if links == hostLinks {
 			return
 		}
 		for at := 0; at+32 <= len(data); at += 32 {

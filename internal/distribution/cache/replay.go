@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-
-	"github.com/fleetwave/fleetwave/internal/support/frozenfs"
 )
 
 // replay passes every chunk that c's link holds to use, however long its chain is, unless done says that there is no
@@ -32,13 +30,9 @@ func (c *Copy) replay(done func() bool, use func(i int, plain []byte) error) err
 	var scratches [2]scratch
 	defer scratches[0].free()
 	defer scratches[1].free()
-	var largest int64
-	for _, below := range between {
-		largest = max(largest, below.manifest.Size())
-	}
 	for n, below := range between {
 		m, into := below.manifest, &scratches[n%2]
-		if err := into.open(d, largest); err != nil {
+		if err := into.open(d, m.Size()); err != nil {
 			return err
 		}
 		err := below.each(workers, read, func(i int, plain []byte) error {
@@ -68,29 +62,19 @@ func (l *link) below() (between []*link, start *Copy) {
 	return between, start
 }
 
-// A scratch holds the stream of one build for a moment. It has no name, so a crash leaves nothing behind. It is one mapping or, failing that,
-// several files. The stream is striped over those, because Linux lets only one core write to a file at a time.
-type scratch struct {
-	mapped *frozenfs.Mapping
-	files  []*os.File
-}
+// A scratch holds the stream of one build for a moment. Its files have no names, so a crash leaves nothing behind. The stream
+// is striped over several, because Linux lets only one core write to a file at a time.
+type scratch struct{ files []*os.File }
 
 const (
 	scratchFiles = 16
 	stripeBytes  = 128 << 10
 )
 
-// open makes room for size bytes, unless it has that: in memory if they fit there, and else on the disk.
+// open creates the files unless that has been done: in memory if size bytes fit there, and else on the disk.
 func (s *scratch) open(d *Cache, size int64) error {
-	if s.mapped != nil || len(s.files) > 0 {
-		return nil
-	}
-	fits := size <= d.freeInMemory() && d.room().hasForAMoment(size)
-	if fits && d.options.Freeze && s.openMapping(d, size) == nil {
-		return nil
-	}
 	dir := d.dir
-	if fits && !d.options.Freeze && d.options.MemoryDir != "" {
+	if d.machineHasMemory(size) {
 		dir = d.options.MemoryDir
 	}
 	for len(s.files) < scratchFiles {
@@ -104,40 +88,9 @@ func (s *scratch) open(d *Cache, size int64) error {
 	return nil
 }
 
-func (s *scratch) openMapping(d *Cache, size int64) error {
-	fs, err := frozenfs.New()
-	if err != nil {
-		return err
-	}
-	defer fs.Close() // The mapping keeps it.
-	path := filepath.Join(fs.Dir(), "scratch")
-	if err := (disk{}).create(path, size, 0o600); err != nil {
-		return err
-	}
-	if s.mapped, err = frozenfs.Map(path, size, true); err == nil {
-		err = d.allocate(room.hasForAMoment, s.mapped)
-	}
-	if err != nil {
-		s.free()
-	}
-	return err
-}
+func (s *scratch) read(p []byte, offset int64) error { return s.each(p, offset, (*os.File).ReadAt) }
 
-func (s *scratch) read(p []byte, offset int64) error {
-	if s.mapped != nil {
-		copy(p, s.mapped.Bytes[offset:])
-		return nil
-	}
-	return s.each(p, offset, (*os.File).ReadAt)
-}
-
-func (s *scratch) write(p []byte, offset int64) error {
-	if s.mapped != nil {
-		copy(s.mapped.Bytes[offset:], p)
-		return nil
-	}
-	return s.each(p, offset, (*os.File).WriteAt)
-}
+func (s *scratch) write(p []byte, offset int64) error { return s.each(p, offset, (*os.File).WriteAt) }
 
 func (s *scratch) each(p []byte, offset int64, do func(*os.File, []byte, int64) (int, error)) error {
 	for len(p) > 0 {
@@ -155,6 +108,5 @@ func (s *scratch) free() {
 	for _, f := range s.files {
 		f.Close()
 	}
-	s.mapped.Close()
-	*s = scratch{}
+	s.files = nil
 }

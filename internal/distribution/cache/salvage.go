@@ -26,8 +26,8 @@ func (c *Copy) SalvageWhenStalled(ctx context.Context) {
 }
 
 // Salvage looks on this disk for the missing chunks of a build and of its bases. A chunk is dropped when one read of it fails,
-// or when its base loses a part that it needs, and both can pass. Parity may give it back too. What is found is written again, because
-// after a failed sync it may be in memory only.
+// or when its base loses a part that it needs, and both can pass. What is found is written again, because after a failed
+// sync it may be in memory only.
 func (c *Copy) Salvage() {
 	var deep []*link // those that cannot be read chunk by chunk
 	below := c
@@ -51,9 +51,6 @@ func (c *Copy) salvageChunks() {
 	}
 	if c.base().salvageChunks(); c.missingBytes() == 0 {
 		return
-	}
-	if c.link.Load() == nil {
-		c.files.mend()
 	}
 	// An error of the disk will be met again, by the next call or the next piece.
 	_ = c.manifest.EachChunk(c.cache.workers, func(i int, buf []byte) error {

@@ -14,20 +14,7 @@ import (
 //
 // A linked file has the same contents and attributes in both builds, so whatever either build writes to it is correct for
 // the other too. Damage to it is damage to both. Each reads its files before it starts, so each finds the damage, and the
-// first to fetch the chunk again mends both. A host that has no peer mends it from parity (see protect.go).
-
-// sharesMostWith reports whether hard links to base's files would save at least half the writing. Base may be nil.
-func (c *Copy) sharesMostWith(base *Copy) bool {
-	return base != nil && base.Links() == 0 && 2*twinsOf(c.manifest, base.manifest).bytes >= c.manifest.Size()
-}
-
-// mayShareBlocksWith goes by the manifests of two builds that are assembled on the disk, since an earlier process may have made them.
-func (c *Copy) mayShareBlocksWith(other *Copy) bool {
-	if len(sameChunks(c.manifest, other.manifest)) == 0 {
-		return false
-	}
-	return !c.cache.cannotClone.Load() || twinsOf(c.manifest, other.manifest).bytes > 0
-}
+// first to fetch the chunk again mends both.
 
 // layOutSharing lays out the copy's files. If there are none yet, it links those that base has too. Base may be nil.
 func (c *Copy) layOutSharing(base *Copy) error {

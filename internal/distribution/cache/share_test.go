@@ -69,7 +69,6 @@ func TestUnchangedFilesAreLinkedAndNotWritten(t *testing.T) {
 	writes.Store(0)
 	next := fetchOnto(t, base, oneEdit(t))
 
-	base.cache.background.Wait()
 	wantWhole(t, base)
 	if !isShared(t, base, next, "large") || !isShared(t, base, next, "lib/599") || isShared(t, base, next, "lib/300") {
 		t.Error("the wrong files are shared")
@@ -147,10 +146,7 @@ func pretendExt4(d *Cache) {
 
 func TestManyFilesAreSyncedTogether(t *testing.T) {
 	var syncs, syncsOfAll atomic.Int64
-	d := open(t, t.TempDir(), Options{BeforeStep: func(step Step, path string) error {
-		if strings.HasSuffix(path, paritySuffix) {
-			return syscall.ENOSPC // It would be written in the background, with syncs of its own.
-		}
+	d := open(t, t.TempDir(), Options{BeforeStep: func(step Step, _ string) error {
 		if step == StepSync {
 			syncs.Add(1)
 		}

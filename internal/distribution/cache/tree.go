@@ -2,7 +2,6 @@ package cache
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -37,11 +36,10 @@ type tree struct {
 	manifest  *artifact.Manifest
 	signature *api.Signed
 	dir       string // the build's folder in the cache
-	rootAt    string // where the files are, if that is not in dir but in a volume
 	workers   int    // how many goroutines may work on the entries at once
 }
 
-func (t *tree) root() string { return cmp.Or(t.rootAt, t.dir+"/"+treeName) }
+func (t *tree) root() string { return t.dir + "/" + treeName }
 
 func (t *tree) exists() bool {
 	_, err := os.Lstat(t.root())
@@ -290,19 +288,16 @@ func (t *tree) unallocatedBytes() (need int64) {
 
 // viewChunks passes the chunks from first up to end to look, through one memory mapping, which is cheaper than reading
 // them. It does nothing unless they all lie in one file, and stops early if that cannot be read.
-func (t *tree) viewChunks(first, end int, look func(chunks []int, plains [][]byte)) {
+func (t *tree) viewChunks(first, end int, look func(i int, plain []byte)) {
 	m := t.manifest
 	start, n := m.ChunkStart(first), m.ChunkOffset(end)-m.ChunkOffset(first)
 	if start.Offset+n > m.Files[start.File].Size {
 		return
 	}
 	_ = t.disk.view(t.path(start.File), start.Offset, int(n), func(mapped []byte) {
-		var chunks []int
-		var plains [][]byte
 		for i := first; i < end; i++ {
-			chunks, plains = append(chunks, i), append(plains, mapped[m.ChunkOffset(i)-m.ChunkOffset(first):][:m.ChunkLen(i)])
+			look(i, mapped[m.ChunkOffset(i)-m.ChunkOffset(first):][:m.ChunkLen(i)])
 		}
-		look(chunks, plains)
 	})
 }
 

@@ -10,40 +10,13 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
-// Verify returns nil only if the build is whole and every byte, mode and link of the files that Location then names matches the
-// manifest. Call it before each start. It reads the files, because bits can flip on a disk at any time and leave no other trace,
-// unless they are frozen in memory (see volume.go). It assembles a link first: in memory if that fits, and else on the disk. It repairs
-// modes, links and sizes. It drops damaged chunks so that they are fetched again, and then fails with ErrMissing.
-func (c *Copy) Verify(ctx context.Context) error { return c.verifyWith(ctx, c.verifiedFiles) }
-
-// VerifyInFolder is Verify for a caller that cannot run a frozen build.
-func (c *Copy) VerifyInFolder(ctx context.Context) error {
-	if m := c.memory.Load(); !c.cache.options.Freeze || (m != nil && m.volume == nil) {
-		return c.Verify(ctx)
-	}
-	return c.verifyWith(ctx, c.verifiedOnDisk)
-}
-
-// Doubt has the next Verify read a frozen build too. It is for when a program has failed, perhaps through damage.
-func (d *Cache) Doubt(id string) {
-	if c := d.peek(id); c != nil {
-		if v := c.volume(); v != nil {
-			v.doubted.Store(true)
-		}
-	}
-}
-
-// HashFrozen is the background check of a frozen build. If that has changed, it is thrown away, and the result is false.
-func (c *Copy) HashFrozen(ctx context.Context) (sound bool) {
-	if v := c.volume(); v != nil {
-		v.hashAgain(ctx)
-	}
-	return !c.freeIfSpoilt()
-}
-
-func (c *Copy) verifyWith(ctx context.Context, verified func(context.Context) (*assembly, error)) error {
+// Verify reads the build's files, and returns nil only if the build is whole and every byte, mode and link in Dir matches
+// the manifest. Call it before each start, because bits can flip at any time and leave no other trace. It assembles a
+// link first: in memory if that fits, and else on the disk. It repairs modes, links and sizes. It drops damaged chunks so
+// that they are fetched again, and then fails with ErrMissing.
+func (c *Copy) Verify(ctx context.Context) error {
 	defer c.holdMemory()()
-	a, err := verified(ctx)
+	a, err := c.verifiedFiles(ctx)
 	if err = cmp.Or(err, c.durable().chunks.errUnlessWhole()); err != nil {
 		return fmt.Errorf("verifying build %.12s: %w", c.manifest.ID(), err)
 	}
@@ -52,17 +25,9 @@ func (c *Copy) verifyWith(ctx context.Context, verified func(context.Context) (*
 }
 
 func (c *Copy) verifiedFiles(ctx context.Context) (*assembly, error) {
-	// The caller must hear of this damage, or it would blame the build for the failure.
-	if v := c.volume(); v != nil && v.doubted.Swap(false) && v.check(ctx, true) != nil && c.freeIfSpoilt() {
-		return nil, fmt.Errorf("some of its bytes in memory were %w", ErrMissing)
-	}
 	if m := c.verifyInMemory(ctx); m != nil || ctx.Err() != nil {
 		return m, ctx.Err()
 	}
-	return c.verifiedOnDisk(ctx)
-}
-
-func (c *Copy) verifiedOnDisk(ctx context.Context) (*assembly, error) {
 	if l := c.link.Load(); l != nil {
 		if l.missingBytes() > 0 {
 			return nil, l.errUnlessWhole()
@@ -76,17 +41,10 @@ func (c *Copy) verifiedOnDisk(ctx context.Context) (*assembly, error) {
 
 // verifyInMemory returns the files in memory if they can be made to match, or else nil.
 func (c *Copy) verifyInMemory(ctx context.Context) *assembly {
+	m := c.claimMemory()
 	// What the first round finds damaged, the second makes again.
-	for range 2 {
-		c.freeIfSpoilt()
-		m := c.memory.Load()
-		if c.link.Load() != nil {
-			m = c.claimMemory()
-		}
-		if m == nil {
-			return nil
-		}
-		if c.fill(m) == nil && m.verify(ctx, c.cache.options.WriteProtect) == nil {
+	for round := 0; m != nil && round < 2 && c.fill(m) == nil; round++ {
+		if m.verify(ctx, c.cache.options.WriteProtect) == nil {
 			_ = c.mendFromMemory() // If it fails, the build is not whole, and that is the error to report.
 			return m
 		}
@@ -95,9 +53,6 @@ func (c *Copy) verifyInMemory(ctx context.Context) *assembly {
 }
 
 func (a *assembly) verify(ctx context.Context, writeProtect bool) error {
-	if v := a.volume; v != nil {
-		return v.check(ctx, v.mayHaveLeftMemory())
-	}
 	err := a.verifyOnce(ctx, writeProtect)
 	if err == nil && !a.untouched() {
 		// A file changed meanwhile, perhaps in a part that had been read already. Repeat only once, or something that
@@ -115,7 +70,7 @@ func (a *assembly) verifyOnce(ctx context.Context, writeProtect bool) error {
 		a.tree.writeProtect()
 	}
 	before, drops := a.tree.versions(), a.drops.Load()
-	if err := a.dropDamaged(ctx, a.manifest.MatchAll); err != nil {
+	if err := a.dropDamaged(ctx, a.manifest.Matches); err != nil {
 		return err
 	}
 	if err := a.writer.syncIfDue(); err != nil {
@@ -137,14 +92,7 @@ func (a *assembly) matchesSum(i int, plain []byte) bool {
 	return held && artifact.Sum(plain) == sum
 }
 
-func (a *assembly) dropChanged(ctx context.Context) error {
-	return a.dropDamaged(ctx, func(chunks []int, plains [][]byte) (matches []bool) {
-		for k, i := range chunks {
-			matches = append(matches, a.matchesSum(i, plains[k]))
-		}
-		return matches
-	})
-}
+func (a *assembly) dropChanged(ctx context.Context) error { return a.dropDamaged(ctx, a.matchesSum) }
 
 func (a *assembly) dropChangedOnDisk(ctx context.Context) error {
 	return a.manifest.EachChunk(a.tree.workers, func(i int, buf []byte) error {
@@ -160,45 +108,33 @@ func (a *assembly) dropChangedOnDisk(ctx context.Context) error {
 	})
 }
 
-// A matchFunc says of each of some chunks whether it is sound.
-type matchFunc func(chunks []int, plains [][]byte) []bool
-
 // dropDamaged reads every chunk, and drops those that do not match.
-func (a *assembly) dropDamaged(ctx context.Context, matches matchFunc) error {
-	return a.eachRun(func(first, end int, buf []byte) error {
-		return cmp.Or(a.verifyChunks(first, end, buf, matches), ctx.Err())
-	})
-}
-
-// mappedBytes is how much of a large build is mapped at once. Unmapping interrupts every core that the process runs on, and a
-// mapping counts as the process's memory while it lasts.
-const mappedBytes = 8 << 20
-
-// eachRun passes all chunks to do, in parallel, in runs that are worth a mapping and can be hashed side by side.
-func (a *assembly) eachRun(do func(first, end int, buf []byte) error) error {
-	m, lanes := a.manifest, artifact.HashLanes()
-	run := max(min(mappedBytes, int(m.Size()>>8))/m.ChunkBytes(), 1)
-	if run > 1 { // A small build is better spread over the cores.
-		run = max(run/lanes, 1) * lanes
-	}
-	return m.EachChunk(a.tree.workers, func(first int, buf []byte) error {
+func (a *assembly) dropDamaged(ctx context.Context, matches func(i int, plain []byte) bool) error {
+	// Unmapping interrupts every core that the process runs on, so each worker takes a run of chunks at a time.
+	run := max(1, min(maxMappedBytes, int(a.manifest.Size()>>8))/a.manifest.ChunkBytes())
+	return a.manifest.EachChunk(a.tree.workers, func(first int, buf []byte) error {
 		if first%run != 0 {
 			return nil
 		}
-		return do(first, min(first+run, m.NumChunks()), buf)
+		return cmp.Or(a.verifyChunks(first, min(first+run, a.manifest.NumChunks()), buf, matches), ctx.Err())
 	})
 }
 
+// maxMappedBytes bounds one mapping, which counts as the process's memory while it lasts.
+const maxMappedBytes = 8 << 20
+
 // verifyChunks drops the damaged chunks from first up to end.
-func (a *assembly) verifyChunks(first, end int, buf []byte, matches matchFunc) error {
+func (a *assembly) verifyChunks(first, end int, buf []byte, matches func(i int, plain []byte) bool) error {
 	sound := make([]bool, end-first)
-	a.tree.viewChunks(first, end, func(chunks []int, plains [][]byte) { sound = matches(chunks, plains) })
+	a.tree.viewChunks(first, end, func(i int, plain []byte) {
+		sound[i-first] = a.Has(i) && matches(i, plain)
+	})
 	for i := first; i < end; i++ {
 		if sound[i-first] {
 			continue
 		}
 		plain, err := a.readChunk(i, buf)
-		if err == nil && !matches([]int{i}, [][]byte{plain})[0] {
+		if err == nil && !matches(i, plain) {
 			a.drop(i, i+1)
 		} else if err != nil && !errors.Is(err, ErrMissing) {
 			return err

@@ -3,7 +3,6 @@ package cache
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 )
 
 // watchers are those who follow a copy's chunks, whichever form holds them.
@@ -11,11 +10,7 @@ type watchers struct {
 	mu      sync.Mutex
 	changed []*func(i int) // never changed in place, so they can be called without the lock
 	whole   chan struct{}  // to be closed when the copy is next whole; nil if nobody waits
-	losses  atomic.Uint64
 }
-
-// Losses counts the times that a chunk has been lost. It tells a watcher of a loss that is repaired before the watcher can ask Has.
-func (c *Copy) Losses() uint64 { return c.watchers.losses.Load() }
 
 // Whole returns a channel that is closed once every chunk is held and synced. After damage is found, it returns a new
 // channel.
@@ -66,13 +61,9 @@ func (c *Copy) announce(i int) {
 
 // newChunkSet returns an empty set, whose changes the watchers hear of for as long as it is that of the durable form.
 func (c *Copy) newChunkSet() *chunkSet {
-	return newChunkSet(c.manifest, c.announceIfWhole, func(s *chunkSet, i int, held bool) {
-		if c.durable().chunks != s {
-			return
+	return newChunkSet(c.manifest, c.announceIfWhole, func(s *chunkSet, i int) {
+		if c.durable().chunks == s {
+			c.announce(i)
 		}
-		if !held {
-			c.watchers.losses.Add(1)
-		}
-		c.announce(i)
 	})
 }

@@ -52,9 +52,9 @@ func (b *Bases) has(build string) bool {
 	return slices.ContainsFunc(b.Held(), func(s *artifact.Source) bool { return s.Manifest.ID() == build })
 }
 
-// Fetch downloads a build from the nearest quick store that has it, as a delta against the previous one, and indexes it. It returns at
+// Fetch downloads a build from the nearest store that has it, as a delta against the previous one, and indexes it. It returns at
 // once if the build is held.
-func (b *Bases) Fetch(ctx context.Context, adviser Adviser, id *identity.Identity, build string) (err error) {
+func (b *Bases) Fetch(ctx context.Context, id *identity.Identity, build string) (err error) {
 	if b.has(build) {
 		return nil
 	}
@@ -67,7 +67,7 @@ func (b *Bases) Fetch(ctx context.Context, adviser Adviser, id *identity.Identit
 		if err := os.MkdirAll(b.Dir, 0o700); err != nil {
 			return err
 		}
-		if b.cache, err = cache.Open(filepath.Join(b.Dir, "builds"), cache.Options{KeepMode: true, ManyBuffers: true}); err != nil {
+		if b.cache, err = cache.Open(filepath.Join(b.Dir, "builds"), cache.Options{KeepMode: true}); err != nil {
 			return err
 		}
 	}
@@ -80,14 +80,8 @@ func (b *Bases) Fetch(ctx context.Context, adviser Adviser, id *identity.Identit
 		d.base = kept[0]
 	}
 	failures := []error{fmt.Errorf("no store gave build %s", fleet.Short(build))}
-	stores := choice{id: id, adviser: adviser, stores: id.Servers(api.Role_ROLE_STORE)}
-	stores.askAdvice(ctx)
-	for _, d.store = range stores.inOrder(ctx) {
-		var c *cache.Copy
-		err := stores.use(ctx, d.store, func(ctx context.Context) (err error) {
-			c, err = d.run(ctx)
-			return err
-		})
+	for _, d.store = range nearestFirst(ctx, id, id.Servers(api.Role_ROLE_STORE)) {
+		c, err := d.run(ctx)
 		if err != nil {
 			failures = append(failures, fmt.Errorf("store %s: %w", d.store.Name, err))
 			continue
@@ -201,7 +195,7 @@ func receiveDelivery(conn *wire.Conn, maxBytes int) (*api.Delivery, error) {
 // receivePieces stores so many pieces, several at once. It leaves out those that cannot be decoded.
 func receivePieces(conn *wire.Conn, c *cache.Copy, count int) error {
 	var decoders errgroup.Group
-	decoders.SetLimit(max(maxReaders, artifact.HashLanes()))
+	decoders.SetLimit(maxReaders)
 	for range count {
 		delivery, err := receiveDelivery(conn, maxReceiptBytes)
 		if err == nil && int(delivery.PieceBytes) > c.Manifest().ChunkBytes() {
@@ -215,9 +209,8 @@ func receivePieces(conn *wire.Conn, c *cache.Copy, count int) error {
 		if err != nil {
 			return errors.Join(err, decoders.Wait())
 		}
-		arrival := c.Arrived()
 		decoders.Go(func() error {
-			if err := c.Put(int(delivery.Chunk), piece, arrival); !cache.Undecodable(err) {
+			if err := c.PutPiece(int(delivery.Chunk), piece); !cache.Undecodable(err) {
 				return err
 			}
 			return nil

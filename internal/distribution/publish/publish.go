@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"time"
 
@@ -33,7 +34,6 @@ const (
 
 // Registry is the part of the controllers' API that a publisher uses.
 type Registry interface {
-	Adviser
 	RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error)
 	GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error)
 }
@@ -41,22 +41,17 @@ type Registry interface {
 // ForCommit returns a Registry that says which commit each build is of. A builder gives the number of its attempt, so that hosts can
 // fetch the build while it is still being stored. Any other publisher gives zero.
 func ForCommit(registry Registry, commit string, attempt uint32) Registry {
-	return commitRegistry{registry, commit, "", attempt}
-}
-
-// ForJob is ForCommit for a builder's job.
-func ForJob(registry Registry, job *api.ClaimCommitResponse) Registry {
-	return commitRegistry{registry, job.Commit.Id, fleet.Near(job), fleet.Attempt(job)}
+	return commitRegistry{registry, commit, attempt}
 }
 
 type commitRegistry struct {
 	Registry
-	commit, near string
-	attempt      uint32
+	commit  string
+	attempt uint32
 }
 
 func (r commitRegistry) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
-	req.Commit, req.Near, req.Attempt = r.commit, r.near, r.attempt
+	req.Commit, req.Attempt = r.commit, r.attempt
 	return r.Registry.RegisterBuild(ctx, req)
 }
 
@@ -69,7 +64,8 @@ type Publication struct {
 	source   *artifact.Source
 	base     *artifact.Source // the earlier build that deltas are made against, or nil
 	offer    *api.Offer
-	choice   choice
+	stores   []*api.Node
+	stalled  []*api.Node // the stores at which an upload has stalled, which have been moved to the end of stores
 }
 
 // Progress is how far an upload has got.
@@ -107,9 +103,8 @@ func Register(ctx context.Context, registry Registry, id *identity.Identity, ser
 		return nil, errors.New("the fleet has no store to publish to: start `fleetwave store` in two regions")
 	}
 	p := &Publication{
-		Build: m.ID(), registry: registry, id: id, source: source,
-		choice: choice{id: id, adviser: registry, stores: answer.Stores, avoid: answer.StoresToAvoid},
-		offer:  &api.Offer{Signature: answer.Signature, Manifest: m.Bytes(), Base: answer.Base},
+		Build: m.ID(), registry: registry, id: id, source: source, stores: nearestFirst(ctx, id, answer.Stores),
+		offer: &api.Offer{Signature: answer.Signature, Manifest: m.Bytes(), Base: answer.Base},
 	}
 	if i := slices.Index(request.Bases, answer.Base); i >= 0 {
 		p.base = bases[i]
@@ -120,7 +115,7 @@ func Register(ctx context.Context, registry Registry, id *identity.Identity, ser
 // SendsDeltas reports whether the stores have one of the bases that were given to Register.
 func (p *Publication) SendsDeltas() bool { return p.base != nil }
 
-// Upload returns nil once the build is whole, verified and synced in one store. If a store fails or is slow it goes to the next,
+// Upload returns nil once the build is whole, verified and synced in one store. If a store fails it goes to the next,
 // and sends only what that one lacks. It calls progress, if that is not nil, several times a second.
 func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error {
 	var sent int64
@@ -128,21 +123,20 @@ func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error
 	lastProgress := time.Now()
 	failures := map[string]error{}
 	for {
-		for _, store := range p.choice.inOrder(ctx) {
+		for _, store := range slices.Clone(p.stores) {
 			u := &attempt{source: p.source, base: p.base, parts: partsFor(p.source.Manifest.Size()), patience: firstStallTimeout}
 			// If two stores have stalled, the publisher's link or the build is likelier to be slow than they are.
-			if stalled := p.choice.stalled; len(p.choice.stores) == 1 || len(stalled) >= 2 || slices.Contains(stalled, store.Name) {
+			if len(p.stores) == 1 || len(p.stalled) >= 2 || slices.Contains(p.stalled, store) {
 				u.patience = stallTimeout
 			}
-			noteProgress := func(done int64) {
+			err := u.run(ctx, p.id, store, p.offer, func(done int64) {
 				if done > furthest[store.Name] {
 					furthest[store.Name], lastProgress = done, time.Now()
 				}
 				if progress != nil {
 					progress(Progress{store.Name, done, p.source.Manifest.Size(), sent + u.sent.Load()})
 				}
-			}
-			err := p.choice.use(ctx, store, func(ctx context.Context) error { return u.run(ctx, p.id, store, p.offer, noteProgress) })
+			})
 			if err == nil {
 				return nil
 			}
@@ -151,7 +145,8 @@ func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error
 				break
 			}
 			if errors.Is(err, errStalled) {
-				p.choice.stalled = append(p.choice.stalled, store.Name)
+				p.stalled = append(p.stalled, store)
+				p.stores = append(slices.DeleteFunc(p.stores, func(other *api.Node) bool { return other == store }), store)
 			}
 			failures[store.Name] = fmt.Errorf("store %s: %w", store.Name, err)
 			if errors.As(err, new(permanentError)) {
@@ -178,7 +173,6 @@ func (p *Publication) AwaitReady(ctx context.Context) error {
 			return nil
 		}
 		if began := time.Now(); began.After(nextOffer) {
-			p.choice.askAdvice(ctx) // The store that has the build may be too slow to pass it on.
 			if err := p.Upload(ctx, nil); err != nil {
 				return err
 			}
@@ -189,4 +183,46 @@ func (p *Publication) AwaitReady(ctx context.Context) error {
 			return fmt.Errorf("waiting for build %s to reach stores of two regions: %w", fleet.Short(p.Build), ctx.Err())
 		}
 	}
+}
+
+// nearestFirst puts the stores of the nearest region first, and otherwise keeps their order. That is the caller's own
+// region if it has a store. Otherwise, as for an operator, it is the region of the store that answers first.
+func nearestFirst(ctx context.Context, id *identity.Identity, stores []*api.Node) []*api.Node {
+	region := id.Node().Region
+	if !slices.ContainsFunc(stores, func(store *api.Node) bool { return store.Region == region }) {
+		region = quickest(ctx, stores).GetRegion()
+	}
+	var near, far []*api.Node
+	for _, store := range stores {
+		if store.Region == region {
+			near = append(near, store)
+		} else {
+			far = append(far, store)
+		}
+	}
+	return append(near, far...)
+}
+
+// quickest returns the store that first accepts a connection, or nil if none does.
+func quickest(ctx context.Context, stores []*api.Node) *api.Node {
+	ctx, cancel := context.WithTimeout(ctx, fleet.LinkTimeout)
+	defer cancel()
+	answers := make(chan *api.Node, len(stores))
+	for _, store := range stores {
+		go func() {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", store.Address)
+			if err != nil {
+				answers <- nil
+				return
+			}
+			answers <- store
+			conn.Close()
+		}()
+	}
+	for range stores {
+		if store := <-answers; store != nil {
+			return store
+		}
+	}
+	return nil
 }

@@ -19,9 +19,7 @@ type inventory struct {
 	failing map[string]bool
 	// incomplete is true until a remote bucket has been listed.
 	incomplete bool
-	// receiving counts the connections over which each build is being uploaded.
-	receiving map[string]int
-	changed   wait.Signal
+	changed    wait.Signal
 }
 
 func (v *inventory) add(build string) {
@@ -33,23 +31,6 @@ func (v *inventory) add(build string) {
 	v.builds[build], v.failing = true, nil
 	delete(v.unchecked, build)
 	v.changed.Fire()
-}
-
-// receive notes that a publisher is uploading a build, until done is called.
-func (v *inventory) receive(build string) (done func()) {
-	count := func(change int) {
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		if v.receiving == nil {
-			v.receiving = map[string]int{}
-		}
-		if v.receiving[build] += change; v.receiving[build] == 0 {
-			delete(v.receiving, build)
-		}
-		v.changed.Fire()
-	}
-	count(+1)
-	return func() { count(-1) }
 }
 
 // setUnchecked says whether a build that is not in the inventory may still turn out to be whole.
@@ -106,6 +87,6 @@ func (v *inventory) list() (*api.Inventory, <-chan struct{}) {
 	defer v.mu.Unlock()
 	return &api.Inventory{
 		Builds: slices.Sorted(maps.Keys(v.builds)), Unchecked: slices.Sorted(maps.Keys(v.unchecked)),
-		Failing: len(v.failing) > 0, Incomplete: v.incomplete, Receiving: slices.Sorted(maps.Keys(v.receiving)),
+		Failing: len(v.failing) > 0, Incomplete: v.incomplete,
 	}, v.changed.Next()
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
-	"github.com/fleetwave/fleetwave/internal/support/datadir"
 	"github.com/fleetwave/fleetwave/internal/support/filelock"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
@@ -25,9 +24,10 @@ import (
 // A bucket belongs to one store. Two stores of one fleet would count a single copy twice, and stores of two fleets would
 // delete each other's builds. So a store writes its name into the bucket before anything else. A bucket without a name may
 // be from version 0.1.0, and is taken unless it has another fleet's builds.
-var ownerName = datadir.Store.Mark
-
-const maxOwnerBytes = 1 << 10
+const (
+	ownerName     = "fleetwave-store"
+	maxOwnerBytes = 1 << 10
+)
 
 var errNotOurs = errors.New("give this store a bucket of its own")
 
@@ -56,10 +56,21 @@ func checkSigner(id *identity.Identity, signatures []*api.Signed) error {
 	return nil
 }
 
+// An agent keeps its builds under the same name as a store, and deletes those that it does not need. Its lock file tells its folder.
+const agentLockName = "agent.lock"
+
+// UsesFolder reports whether a folder is a store's, and not an agent's.
+func UsesFolder(folder string) bool { return has(folder, ownerName) && !has(folder, agentLockName) }
+
+func has(folder, name string) bool {
+	_, err := os.Lstat(filepath.Join(folder, name))
+	return err == nil
+}
+
 // openFolder makes a folder this store's, and opens the cache in it.
 func openFolder(id *identity.Identity, folder string, options cache.Options) (*cache.Cache, error) {
-	if err := datadir.Store.CheckFree(folder); err != nil {
-		return nil, errors.Join(err, errNotOurs)
+	if has(folder, agentLockName) {
+		return nil, fmt.Errorf("it is an agent's data folder, since it has %s: %w", agentLockName, errNotOurs)
 	}
 	if err := atomicfile.MkdirAll(folder, 0o755); err != nil {
 		return nil, err

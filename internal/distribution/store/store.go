@@ -25,7 +25,6 @@ import (
 	"maps"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -260,10 +259,7 @@ func (s *store) fetch(ctx context.Context, catalogue *api.Catalogue) {
 	s.cache.ExpectBases(bases)
 	wanted := FetchOrder(catalogue, s.swarm.Flow)
 	for service, stages := range wanted {
-		// Each call has the swarm go through the builds of all services.
-		if !slices.EqualFunc(stages, s.wanted[service], func(a, b *api.Stage) bool { return proto.Equal(a, b) }) {
-			s.swarm.Want(service, stages)
-		}
+		s.swarm.Want(service, stages)
 	}
 	for service := range s.wanted {
 		if wanted[service] == nil {

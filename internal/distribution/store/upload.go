@@ -26,10 +26,8 @@ import (
 const (
 	// maxUploads counts connections, of which a large upload has several.
 	maxUploads = 128
-	// maxCheckers bounds the chunks of one connection that are being hashed and written at once. It is enough for one batch of hashes.
-	maxCheckers = 16
-	// A build of minEncodedBytes or more takes long enough to write that one which comes whole is kept as deltas.
-	minEncodedBytes = 64 << 20
+	// maxCheckers bounds the chunks of one connection that are being hashed and written at once.
+	maxCheckers = 8
 	// maxRounds bounds how often one upload is asked for chunks. A second round means that the disk lost some, or
 	// that a delta could not be decoded.
 	maxRounds = 4
@@ -168,7 +166,6 @@ func (s *store) receiveBuild(ctx context.Context, u *upload) error {
 	if offer.Part >= max(offer.Parts, 1) {
 		return rejection{fmt.Errorf("an upload in %d parts has no part %d", offer.Parts, offer.Part)}
 	}
-	defer s.inventory.receive(m.ID())()
 	offer.Base = s.baseFor(u.conn.Peer(), offer.Base)
 	defer s.pin(ctx, m.ID())()
 	repeated := s.holds(m.ID())
@@ -270,23 +267,16 @@ func (u *upload) receiveChunks(c *cache.Copy, missing []uint32, takesDeltas bool
 	checkers, failed := errgroup.WithContext(context.Background())
 	buffers := make(chan []byte, 1+maxCheckers)
 	for range cap(buffers) {
-		buffers <- nil
+		buffers <- make([]byte, c.Manifest().ChunkBytes())
 	}
-	m := c.Manifest()
-	encode := takesDeltas && m.Size() >= minEncodedBytes
 	for n := 0; n < len(missing) && failed.Err() == nil; n++ {
-		chunk, piece, err := u.receivePiece(<-buffers, m.ChunkBytes())
+		chunk, piece, err := u.receivePiece(<-buffers)
 		if err != nil {
 			return cmp.Or(checkers.Wait(), err)
 		}
-		if chunk < m.NumChunks() && m.BaseOf(chunk, piece) != "" {
-			encode = false // The publisher has the base, so what it sends whole has no delta.
-		}
-		arrival := c.Arrived()
-		arrival.Encode = encode
 		checkers.Go(func() error {
-			defer func() { buffers <- piece }()
-			err := c.Put(chunk, piece, arrival)
+			defer func() { buffers <- piece[:cap(piece)] }()
+			err := c.PutPiece(chunk, piece)
 			undecodable := cache.Undecodable(err)
 			switch {
 			case undecodable && takesDeltas:
@@ -300,15 +290,15 @@ func (u *upload) receiveChunks(c *cache.Copy, missing []uint32, takesDeltas bool
 	return checkers.Wait()
 }
 
-func (u *upload) receivePiece(buf []byte, chunkBytes int) (chunk int, piece []byte, err error) {
+func (u *upload) receivePiece(buf []byte) (chunk int, piece []byte, err error) {
 	delivery := new(api.Delivery)
 	if err := u.receive(delivery, envelopeBytes); err != nil {
 		return 0, nil, err
 	}
-	if int(delivery.PieceBytes) > chunkBytes {
-		return 0, nil, rejection{fmt.Errorf("a piece of %d bytes is too large for a chunk of %d", delivery.PieceBytes, chunkBytes)}
+	if int(delivery.PieceBytes) > len(buf) {
+		return 0, nil, rejection{fmt.Errorf("a piece of %d bytes is too large for a chunk of %d", delivery.PieceBytes, len(buf))}
 	}
-	piece = slices.Grow(buf[:0], int(delivery.PieceBytes))[:delivery.PieceBytes]
+	piece = buf[:delivery.PieceBytes]
 	if _, err := io.ReadFull(u.conn, piece); err != nil {
 		return 0, nil, fmt.Errorf("the upload was cut short: %w", err)
 	}

@@ -187,9 +187,9 @@ func (s *store) awaitStored(ctx context.Context, c *cache.Copy, remoteCopy *mirr
 // awaitDamage scrubs the build periodically, and returns when a scrub or any other read finds damage, even if that has
 // been repaired already.
 func (s *store) awaitDamage(ctx context.Context, c *cache.Copy, remoteCopy *mirror) error {
-	lost, losses := make(chan struct{}, 1), c.Losses()
+	lost := make(chan struct{}, 1)
 	defer c.Watch(func(i int) {
-		if !c.Has(i) || c.Losses() > losses {
+		if !c.Has(i) {
 			wait.Nudge(lost)
 		}
 	})()

@@ -27,8 +27,8 @@ const (
 // A download is the fetching of one build.
 type download struct {
 	*build
-	service  *service
-	priority api.Stage_Priority
+	service *service
+	urgent  bool
 	// place is this node's place in the swarm that carries the build: that of the service, or of the node's group.
 	place *api.Neighbourhood
 	// amongStores means that this node is a store, and does not trust hosts to deliver the build in good time.
@@ -138,7 +138,7 @@ func (n *Node) replan(now Time) {
 			n.lastSlot++
 			b.download = &download{build: b, slot: n.lastSlot, startedAt: now, lastPieceAt: now, lastRegularPieceAt: now}
 		}
-		b.download.service, b.download.priority = s, stage.Priority
+		b.download.service, b.download.urgent = s, stage.Urgent
 		b.download.place, b.download.amongStores = s.place, stage.ForGroup && n.isStore()
 		if stage.ForGroup && s.place.GetGroup() != nil {
 			b.download.place = s.place.Group
@@ -183,9 +183,6 @@ func (n *Node) watchFlags(d *download) (flags uint64) {
 	}
 	if d.base != "" {
 		flags |= hasBase
-		if d.isRollback() {
-			flags |= rollsBack
-		}
 	}
 	return flags
 }

@@ -50,7 +50,6 @@ const (
 	isGateway                 // it may import into its region
 	isReady                   // it has the manifest, and room for the build
 	hasBase                   // it can take deltas
-	rollsBack                 // it has a base, but needs the build for a rollback, and will not wait for deltas
 )
 
 // A Message is one message on a control connection. Its Kind says what Slot and Span mean.
@@ -60,9 +59,6 @@ type Message struct {
 	Span
 	Subject *Subject // of a Watch
 }
-
-// WaitsForDeltas reports whether the sender of a Watch does better to wait for deltas against its base than to get whole chunks at once.
-func (n Message) WaitsForDeltas() bool { return n.Subject.Base != "" && n.Bits&rollsBack == 0 }
 
 // A Subject names a build, and the build against which the watcher can take deltas, if any.
 type Subject struct{ Build, Base string }

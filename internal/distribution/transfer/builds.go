@@ -39,17 +39,14 @@ type trackedBuild struct {
 	whole   bool       // whether the copy was whole when last checked
 	since   swarm.Time // when whole last changed, for logging the download time
 
-	groupBase string // the base of the deltas in which a large build came, if this host got it as a canary
-
 	opening bool // a call of open is in progress
 	stale   bool // the cache may have replaced the copy, so it must be opened again
 	retryAt swarm.Time
 	diskErr error // why the build cannot be stored, or nil
 }
 
-// trackWants must follow each change of the wants at once. The swarm asks for a manifest without waiting for Run, and the
-// answer may be a delta against the stage's base.
-func (n *Node) trackWants() {
+// syncBuilds opens the builds that are wanted or watched, and lets go of those that have left the disk.
+func (n *Node) syncBuilds(now swarm.Time, onDisk []string) {
 	for _, tracked := range n.builds {
 		tracked.stage = nil
 	}
@@ -60,10 +57,6 @@ func (n *Node) trackWants() {
 			}
 		}
 	}
-}
-
-// syncBuilds opens the builds that are wanted or watched, and lets go of those that have left the disk.
-func (n *Node) syncBuilds(now swarm.Time, onDisk []string) {
 	for _, id := range onDisk {
 		if n.core.Watched(id) {
 			n.track(id)
@@ -128,12 +121,7 @@ func (n *Node) open(tracked *trackedBuild, stage *api.Stage, manifest *artifact.
 		manifest, signature = c.Manifest(), c.Signature()
 	}
 	if stage != nil && manifest != nil {
-		isWhole := found && c.IsWhole()
-		n.update(func(now swarm.Time) {
-			if n.describe(now, tracked, manifest, signature); !isWhole {
-				n.noteGroupBase(tracked, stage)
-			}
-		})
+		n.update(func(now swarm.Time) { n.describe(now, tracked, manifest, signature) })
 		var begun *cache.Copy
 		if begun, err = n.Cache.Begin(manifest, signature, stage.Base); err == nil {
 			c = begun

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
@@ -41,7 +43,7 @@ type Node struct {
 	nudge   chan struct{} // asks Run to check connections and builds at once
 	uploads throttle
 	tasks   sync.WaitGroup
-	helpers helpers
+	helpers *semaphore.Weighted // see readAnswers
 
 	mu       sync.Mutex
 	core     *swarm.Node
@@ -66,7 +68,7 @@ func New(c Config) *Node {
 	}
 	n := &Node{
 		Config: c, started: time.Now(), changed: make(chan struct{}, 1), nudge: make(chan struct{}, 1),
-		helpers: newHelpers(c.Identity.Node().Role == api.Role_ROLE_STORE),
+		helpers: semaphore.NewWeighted(maxHelpers),
 		core:    swarm.NewNode(c.Identity.Node()), timerAt: swarm.Never,
 		wants: map[string][]*api.Stage{}, hosts: map[string]*api.Selector{},
 		builds: map[string]*trackedBuild{}, contacts: map[string]*contact{},
@@ -128,7 +130,6 @@ func (n *Node) SetNeighbourhood(place *api.Neighbourhood) {
 func (n *Node) Want(service string, stages []*api.Stage) {
 	n.update(func(now swarm.Time) {
 		n.wants[service] = stages
-		n.trackWants()
 		n.core.Want(now, service, stages)
 	})
 	wait.Nudge(n.nudge)
@@ -138,7 +139,6 @@ func (n *Node) Want(service string, stages []*api.Stage) {
 func (n *Node) Drop(service string) {
 	n.update(func(now swarm.Time) {
 		delete(n.wants, service)
-		n.trackWants()
 		n.core.Drop(now, service)
 	})
 	wait.Nudge(n.nudge)
@@ -169,9 +169,6 @@ func (n *Node) Flow(build string) *api.Flow {
 	flow := n.core.Flow(build)
 	if tracked := n.builds[build]; flow != nil && tracked != nil && tracked.copy != nil {
 		flow.DoneBytes = tracked.copy.HeldBytes()
-	}
-	if flow != nil {
-		flow.WaitsFor = n.waitsFor(n.builds[build], flow.DoneBytes)
 	}
 	return flow
 }

@@ -18,7 +18,7 @@ import (
 // staleLabelsAfter is how long a watch is withheld before the peer is made to connect again, in case it has new labels.
 const staleLabelsAfter = time.Second
 
-// A withheldWatch waits until its peer may read the build. See also canary.go.
+// A withheldWatch waits until its peer may read the build.
 type withheldWatch struct {
 	swarm.Message
 	since swarm.Time
@@ -88,7 +88,7 @@ func (n *Node) baseFor(l *link, u swarm.Upload) string {
 func (n *Node) takeWatch(now swarm.Time, l *link, watch swarm.Message) error {
 	held, isHeld := l.withheld[watch.Slot]
 	switch {
-	case n.mayRead(l, watch.Subject.Build) && !n.leavesToOthers(now, l, watch):
+	case n.mayRead(l, watch.Subject.Build):
 		delete(l.withheld, watch.Slot)
 		if n.builds[watch.Subject.Build] == nil {
 			wait.Nudge(n.nudge)
@@ -125,7 +125,7 @@ func (n *Node) reviewWatches(now swarm.Time) {
 // A link knows its peer by the certificate that it was made with.
 func (n *Node) mayHaveNewLabels(now swarm.Time, l *link, slot uint32) bool {
 	held, isHeld := l.withheld[slot]
-	if !isHeld || now-held.since < staleLabelsAfter || n.mayRead(l, held.Subject.Build) {
+	if !isHeld || now-held.since < staleLabelsAfter {
 		return false
 	}
 	return held.since-l.madeAt > staleLabelsAfter && len(n.readersOf(held.Subject.Build)) > 0

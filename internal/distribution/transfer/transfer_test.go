@@ -189,29 +189,3 @@ func TestALargeManifestComesAsADeltaToAHostWithTheBase(t *testing.T) {
 		t.Errorf("the host received %d bytes, and the manifest has %d", got, len(next.Manifest.Bytes()))
 	}
 }
-
-// On a busy host, a peer can answer before Run has had its turn.
-func TestAManifestIsUnpackedAgainstItsBaseAsSoonAsItIsWanted(t *testing.T) {
-	t.Parallel()
-	f, dir := newFleet(t), t.TempDir()
-	buildWith := func(files int) *testBuild {
-		for i := range files {
-			if err := os.WriteFile(filepath.Join(dir, fmt.Sprintf("%x", sha256.Sum256([]byte{byte(i)}))), []byte("text"), 0o644); err != nil {
-				t.Fatal(err)
-			}
-		}
-		return f.buildAt(dir, nil)
-	}
-	host, old := f.addHost("east", "r0", cache.Options{}), buildWith(50)
-	host.putAll(old)
-	want(old, host)
-	eventually(t, "the base to be open", func() bool { return host.held(old) > 0 })
-	host.stop()
-
-	next := buildWith(51)
-	next.stage.Base = old.stage.Build
-	want(next, host)
-	if _, err := host.parseManifest(next.stage.Build, &api.SignedManifest{PackedManifest: next.Manifest.Pack(old.Manifest)}); err != nil {
-		t.Error(err)
-	}
-}

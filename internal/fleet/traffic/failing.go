@@ -118,7 +118,7 @@ func (c *comparison) plainlyFails() bool {
 	case hosts.failing <= hosts.working:
 		return false
 	case !hosts.hasControl: // Only the past is left, and a region alone may be having an incident.
-		return c.where == "" && min(hosts.failing, worseThanPast) >= minHosts
+		return c.region == "" && min(hosts.failing, worseThanPast) >= minHosts
 	case hosts.failing >= minHosts:
 		return true
 	}

@@ -132,14 +132,6 @@ func (s *Score) IsHighest(ignoreLatency bool) bool {
 	return s.score[failed] >= maxScore || !ignoreLatency && s.score[slow] >= maxScore
 }
 
-// IsSteady reports whether the host has had requests, and is neither failing nor worse than in its past.
-func (s *Score) IsSteady(ignoreLatency bool) bool {
-	least, _ := s.lately.bounds()
-	failing := least >= aloneShare || !s.hasPast && least >= failingShare
-	worse := s.score[failed] >= worseScore || !ignoreLatency && s.score[slow] >= worseScore
-	return s.counted.requests > 0 && !failing && !worse
-}
-
 // NewArm returns an arm that has no hosts.
 func NewArm() *api.TrafficArm {
 	return &api.TrafficArm{HostsByFailureScore: make([]uint32, scores), HostsByLatencyScore: make([]uint32, scores)}

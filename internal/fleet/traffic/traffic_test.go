@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
@@ -253,16 +252,5 @@ func TestWhatDecidesAVerdict(t *testing.T) {
 		if got := Judge(c.relays); got.Result != c.want {
 			t.Errorf("%s: got %v, want %s", name, got, c.want)
 		}
-	}
-}
-
-func TestAFaultOfARareProcessorIsNotDrownedOut(t *testing.T) {
-	common, rare := relayWith(armOf(0, 40), armOf(0, 400))[0], relayWith(armOf(3, 0), armOf(0, 30))[0]
-	if v := Judge([][]*api.TrafficSum{{common, rare}}); v.Result == Bad {
-		t.Errorf("three hosts among others like them make it %v", v)
-	}
-	common.Processor, rare.Processor = "amd64", "arm64"
-	if v := Judge([][]*api.TrafficSum{{common, rare}}); v.Result != Bad || !strings.Contains(v.Evidence, "with arm64") {
-		t.Errorf("all three arm64 hosts make it %v", v)
 	}
 }

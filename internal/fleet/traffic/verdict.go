@@ -140,10 +140,9 @@ func average(shares []*share, fit func(worse *share) float64) float64 {
 
 func addLogs(a, b float64) float64 { return max(a, b) + math.Log1p(math.Exp(-math.Abs(a-b))) }
 
-// A comparison is the candidate against the control in one place: the fleet, a region, or the hosts of one processor.
+// A comparison is the candidate against the control in one place: a region, or the fleet if region is empty.
 type comparison struct {
-	// where continues a sentence, as " in eu-west" does. It is empty for the fleet.
-	where              string
+	region             string
 	candidate, control arm
 }
 
@@ -172,29 +171,22 @@ func (c *comparison) logFactor(m measure, fleet *comparison) float64 {
 	return average(byBadness, candidate) + average(byChance, allButCandidate) - sound
 }
 
-// placesOf adds up the sums of each place. The fleet comes first.
-func placesOf(sums []*api.TrafficSum) []*comparison {
-	places := map[string]*comparison{"": {}}
+// judge compares the candidate in the whole fleet, and in each region.
+func judge(sums []*api.TrafficSum) Verdict {
+	fleet, regions := &comparison{}, map[string]*comparison{}
 	for _, sum := range sums {
-		names := []string{"", " in " + sum.Region}
-		if sum.Processor != "" {
-			names = append(names, " with "+sum.Processor)
+		if regions[sum.Region] == nil {
+			regions[sum.Region] = &comparison{region: sum.Region}
 		}
-		for _, where := range names {
-			if places[where] == nil {
-				places[where] = &comparison{where: where}
-			}
-			places[where].candidate.add(sum.Candidate)
-			places[where].control.add(sum.Control)
+		for _, c := range []*comparison{fleet, regions[sum.Region]} {
+			c.candidate.add(sum.Candidate)
+			c.control.add(sum.Control)
 		}
 	}
-	return slices.SortedFunc(maps.Values(places), func(a, b *comparison) int { return cmp.Compare(a.where, b.where) })
-}
-
-// judge compares the candidate in the whole fleet, in each region, and on each processor.
-func judge(sums []*api.TrafficSum) Verdict {
-	places := placesOf(sums)
-	fleet := places[0]
+	places := []*comparison{fleet}
+	for _, name := range slices.Sorted(maps.Keys(regions)) {
+		places = append(places, regions[name])
+	}
 	v := Verdict{Result: Good, Hosts: fleet.hostsThatCanDecide(), Requests: fleet.candidate.requests, ControlRequests: fleet.control.requests}
 	v.ControlIsWorse = slices.ContainsFunc(places, func(c *comparison) bool { return c.control.mostlyWorse(failed) || c.control.mostlyWorse(slow) })
 	// Where requests are rare, no host has had enough of them for its score to show an outage.
@@ -268,7 +260,7 @@ func (c *comparison) isBad(m measure, logFactor float64) bool {
 }
 
 func (c *comparison) badFactor() float64 {
-	if c.where == "" {
+	if c.region == "" {
 		return badInFleet
 	}
 	return badInRegion
@@ -284,7 +276,10 @@ func (c *comparison) describeAs(m measure, hosts func(*arm) string) string {
 	of := func(a *arm) string {
 		return fmt.Sprintf("%.1f%% of %.0f requests, with %s", 100*a.bad[m]/max(a.requests, 1), a.requests, hosts(a))
 	}
-	text := [measures]string{failed: "failed", slow: "slow"}[m] + c.where
+	text := [measures]string{failed: "failed", slow: "slow"}[m]
+	if c.region != "" {
+		text += " in " + c.region
+	}
 	if c.control.requests == 0 {
 		return fmt.Sprintf("%s on the new build: %s (there is no control)", text, of(&c.candidate))
 	}

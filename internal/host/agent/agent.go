@@ -2,7 +2,7 @@
 // Package reconcile decides what to do and package supervisor runs the programs. This package connects them to the
 // relay, the swarm and the disk.
 //
-// In the agent's data folder, builds/ is the cache, and memory leads to builds in memory that could not be frozen.
+// In the agent's data folder, builds/ is the cache, and memory leads to the builds that are assembled in memory.
 // services/NAME/ holds what the host remembers about a service, its
 // encrypted secrets, its supervisor's socket and its programs' log. users/ says which service has which user, and holds
 // their home folders. volumes/NAME leads to the folders that a service names in run.data, which are never removed.
@@ -24,6 +24,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
@@ -34,7 +35,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/supervisor"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
-	"github.com/fleetwave/fleetwave/internal/support/datadir"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/goalcall"
@@ -50,6 +50,7 @@ const (
 	usersDir    = "users"
 	portsDir    = "ports"
 	volumesDir  = "volumes"
+	lockName    = "agent.lock"
 
 	defaultLogBytes = 64 << 10
 	maxLogBytes     = 2 << 20
@@ -66,15 +67,13 @@ type Config struct {
 	AlsoListens []string
 	// Bind replaces an empty host in a service's listen address, so that many hosts can share one loopback.
 	Bind string
-	// Processor is the one whose programs this host runs. Empty means that of this binary.
-	Processor string
 	// VolumesDir is where to make the folders that services name in run.data. If it is empty, they go beside DataDir.
 	VolumesDir string
 	// TrustPrograms lets an agent start that cannot keep services from each other's ports or, without root, from its own keys. It is off
 	// by default because any service could then pose as another. Turn it on where all services have one owner. See journal/hosts-that-cannot-separate.md.
 	TrustPrograms bool
-	// BuildMemory is how many bytes of builds may be assembled in memory, or cache.AutoMemory. The disk then gets only their deltas.
-	// If they cannot be frozen, a number of bytes has them put in a folder that is made in BuildMemoryDir.
+	// BuildMemory is how many bytes of builds may be assembled in memory, in a folder that is made in BuildMemoryDir. The disk
+	// then gets only their deltas.
 	BuildMemory    int64
 	BuildMemoryDir string
 	Log            *slog.Logger
@@ -87,8 +86,6 @@ type Config struct {
 
 	// beforeStep lets a test fail a step on the disk, or crash there.
 	beforeStep func(step string) error
-	// neverFreezes lets a test that is root see what other users get.
-	neverFreezes bool
 }
 
 // Run is the agent, until the context ends. The programs go on serving after that, and the next agent adopts them.
@@ -118,7 +115,7 @@ func Run(ctx context.Context, config Config) error {
 	case os.Geteuid() == 0:
 		lacks = append(lacks, "programs can take each other's ports, which delays them, though no client is passed to the wrong one: "+lack.Error())
 	}
-	memory, err := chooseBuildMemory(dir, config)
+	memoryDir, err := openBuildMemory(dir, config)
 	if err != nil {
 		lacks = append(lacks, "builds cannot be assembled in memory, so each is written to the disk: "+err.Error())
 	}
@@ -127,8 +124,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 	hasViews := contain.CanViewReadOnly()
 	programs := new(runningBuilds)
-	options := memory.Options
-	options.WriteProtect, options.Private, options.MayBeRunning = !hasViews, hasViews, programs.mayInclude
+	options := cache.Options{WriteProtect: !hasViews, Private: hasViews, MemoryDir: memoryDir, MayBeRunning: programs.mayInclude}
+	if memoryDir != "" {
+		options.MemoryBytes = config.BuildMemory
+	}
 	if config.beforeStep != nil {
 		options.BeforeStep = func(step cache.Step, _ string) error { return config.beforeStep(string(step) + " build") }
 	}
@@ -143,7 +142,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer server.Close()
 	mux := http.NewServeMux()
-	mux.Handle(apiconnect.NewHostHandler(hostAPI{services, lacks, func() string { return memory.describe(builds) }}, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes),
+	mux.Handle(apiconnect.NewHostHandler(hostAPI{services, lacks}, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes),
 		rights.Enforce(wire.Caller)))
 	mux.Handle(goalcall.Handler((&diskMemory{dir: services, log: slog.New(slog.DiscardHandler)}).goal))
 	server.HTTP(mux)
@@ -172,17 +171,14 @@ func Run(ctx context.Context, config Config) error {
 				return followedSupervisor{upgrades, service, programs, nil}
 			}
 			return followedSupervisor{supervisor.Connect(ctx, filepath.Join(services, service), func(state *api.SupervisorState) {
-				for _, build := range programs.report(service, state) {
-					builds.Doubt(build)
-				}
+				programs.report(service, state)
 				tell(state)
 			}), service, programs, table}
 		},
-		Bind:      config.Bind,
-		Processor: config.Processor,
-		Log:       log,
-		Metrics:   config.Metrics,
-		Progress:  config.Progress,
+		Bind:     config.Bind,
+		Log:      log,
+		Metrics:  config.Metrics,
+		Progress: config.Progress,
 	}
 	if os.Geteuid() == 0 {
 		host.UsersDir = filepath.Join(dir, usersDir)
@@ -197,7 +193,7 @@ func Run(ctx context.Context, config Config) error {
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return payload.Node.Run(running) })
 	group.Go(func() error { payload.run(running); return nil })
-	go payload.lookAfterBuilds(running) // It may be replaying a chain, which is no reason to delay an exit.
+	go payload.lookAfterLinks(running) // It may be replaying a chain, which is no reason to delay an exit.
 	group.Go(func() error { return host.Run(running) })
 	go func() {
 		// An agent on trial may yet be rolled back, and its supervisors would then have to be replaced again.
@@ -249,9 +245,17 @@ func lockData(path string) (abs string, unlock func() error, err error) {
 	if err := atomicfile.MkdirAll(abs, 0o755); err != nil {
 		return "", nil, fmt.Errorf("making the data folder: %w", err)
 	}
-	lock, err := datadir.Agent.Lock(abs)
+	// Whoever can open a file can lock it, so the lock is not on the folder itself.
+	lock, err := os.Open(filepath.Join(abs, lockName))
+	if os.IsNotExist(err) { // Asking to create a file waits for a frozen disk, even if the file is there.
+		lock, err = os.OpenFile(filepath.Join(abs, lockName), os.O_RDONLY|os.O_CREATE, 0o600)
+	}
 	if err != nil {
-		return "", nil, err
+		return "", nil, fmt.Errorf("opening the data folder: %w", err)
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		lock.Close()
+		return "", nil, fmt.Errorf("another agent is using %s (%w): stop it first", abs, err)
 	}
 	return abs, lock.Close, nil
 }
@@ -264,7 +268,7 @@ func UsesFolder(dataDir string) bool {
 
 // hasAgentFiles allows for a folder that was emptied under its agent, and so has no lock file.
 func hasAgentFiles(dataDir string) bool {
-	_, noLock := os.Lstat(filepath.Join(dataDir, datadir.Agent.Mark))
+	_, noLock := os.Lstat(filepath.Join(dataDir, lockName))
 	services, _ := os.ReadDir(filepath.Join(dataDir, servicesDir))
 	return !os.IsNotExist(noLock) || len(services) > 0
 }
@@ -311,14 +315,13 @@ func StopPrograms(dataDir string) error {
 type hostAPI struct {
 	servicesDir string
 	lacks       []string
-	buildsRun   func() string
 }
 
 func (h hostAPI) GetContainment(ctx context.Context, _ *api.ContainmentRequest) (*api.Containment, error) {
 	if !fleet.IsOperator(wire.Caller(ctx).GetRole()) {
 		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("only an operator may ask what a host lacks"))
 	}
-	return &api.Containment{Lacks: h.lacks, BuildsRun: h.buildsRun(), UnenforceableLimits: contain.UnenforceableLimits()}, nil
+	return &api.Containment{Lacks: h.lacks, UnenforceableLimits: contain.UnenforceableLimits()}, nil
 }
 
 func (h hostAPI) GetProgramLog(ctx context.Context, r *api.ProgramLogRequest) (*api.ProgramLog, error) {

@@ -8,61 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/fleetwave/fleetwave/internal/distribution/cache"
-	"github.com/fleetwave/fleetwave/internal/host/supervisor"
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 )
 
 // DefaultBuildMemoryDir is a memory file system that every Linux has, and that needs no privileges.
 const DefaultBuildMemoryDir = "/dev/shm"
-
-// A buildMemory is how a host keeps builds in memory.
-type buildMemory struct {
-	cache.Options
-	cannotFreeze error
-}
-
-// chooseBuildMemory returns the best way that this host has. The error says why the memory that was asked for cannot be used.
-func chooseBuildMemory(dataDir string, config Config) (m buildMemory, err error) {
-	m.Memory, m.Frozen = contain.Memory, supervisor.FrozenBuilds(filepath.Join(dataDir, servicesDir))
-	m.HugePages, m.cannotFreeze = supervisor.PrepareForFrozenBuilds()
-	if config.neverFreezes {
-		m.cannotFreeze = errors.ErrUnsupported
-	}
-	m.Freeze, m.MemoryBytes = m.cannotFreeze == nil, config.BuildMemory
-	if m.Freeze || m.MemoryBytes == cache.AutoMemory {
-		config.BuildMemory = 0 // A folder would outlast an agent that is killed, so only an operator may ask for one.
-	}
-	if m.MemoryDir, err = openBuildMemory(dataDir, config); !m.Freeze && m.MemoryDir == "" {
-		m.MemoryBytes = 0
-	}
-	return m, err
-}
-
-// describe says where builds run from, and what would be better.
-func (m buildMemory) describe(builds *cache.Cache) string {
-	const fromDisk, readAgain = "builds run from the disk, which gets each one whole", "they are read again before each start"
-	// Two digits, so that like hosts give the same answer.
-	largest, _ := strconv.ParseFloat(fmt.Sprintf("%.2g", float64(builds.LargestInMemory())/1e9), 64)
-	switch {
-	case !m.Freeze && m.MemoryBytes <= 0:
-		return fmt.Sprintf("%s, and %s. Freezing them in memory takes root and Linux 5.2 (%v)", fromDisk, readAgain, m.cannotFreeze)
-	case m.MemoryBytes == 0:
-		return fromDisk + ", because --build-memory is 0"
-	case largest == 0:
-		return fromDisk + ", because too little memory is available"
-	case !m.Freeze:
-		return fmt.Sprintf("builds of up to %g GB run from memory, but %s. Freezing them takes root and Linux 5.2 (%v)", largest, readAgain, m.cannotFreeze)
-	case !m.HugePages:
-		return fmt.Sprintf("large builds of up to %g GB are frozen in memory, but slowly: the kernel denies transparent huge pages", largest)
-	}
-	return fmt.Sprintf("large builds of up to %g GB are frozen in memory, in huge pages", largest)
-}
 
 // openBuildMemory returns the folder in which builds are assembled in memory, or "" if there is none. The data folder has a
 // symbolic link to it. A folder that an earlier agent made is used whatever the settings are now, since programs may be

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"fmt"
@@ -38,8 +37,6 @@ type Host struct {
 	// Supervisor connects to a service's supervisor. It must call changed with the supervisor's state at once, after every
 	// order and at every change. That call may block, so Send must not make it. This function may make it, once.
 	Supervisor func(ctx context.Context, service string, changed func(*api.SupervisorState)) Supervisor
-	// Processor is as in Config.
-	Processor string
 	// Bind replaces an empty host in a service's listen address.
 	Bind string
 	// UsersDir records which service has which user. If it is empty, programs get no users of their own.
@@ -64,8 +61,7 @@ type Payload interface {
 	// Changed has a value when Holding may have something new to say.
 	Changed() <-chan struct{}
 	Verify(ctx context.Context, build string) error
-	// Location says where the files are that have passed Verify, as in api.StartProgram.
-	Location(build string) (dir, frozen string)
+	Dir(build string) string
 }
 
 // Memory is what the host keeps through a power cut.
@@ -108,7 +104,7 @@ func (h Host) Run(ctx context.Context) error {
 	l.driver = hostdriver.New(hostdriver.Config{
 		Env: l, Identity: h.Identity, Builds: h.Payload, Secrets: l.secrets, Renew: l.renew, Log: h.Log,
 		Entropy: cryptorand.Reader, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Processor: runtime.GOARCH, ProgramProcessor: cmp.Or(h.Processor, runtime.GOARCH), Version: h.Version, Run: rand.Uint64(), Machine: machine,
+		Processor: runtime.GOARCH, Version: h.Version, Run: rand.Uint64(), Machine: machine,
 	}, memories)
 	h.Metrics.AddRole(l.measure)
 
@@ -154,7 +150,7 @@ func (l *loop) Save(service string, memory *api.HostMemory, done func(error)) {
 	}()
 }
 
-// Note writes notes in the order in which they were made. The host is about to act on the note, so this waits for it, but not for long.
+// Note writes notes in the order in which they were made.
 func (l *loop) Note(service string, memory *api.HostMemory) {
 	earlier, done := l.noted, make(chan struct{})
 	l.noted = done
@@ -165,9 +161,6 @@ func (l *loop) Note(service string, memory *api.HostMemory) {
 		}
 		l.Memory.Note(service, memory)
 	}()
-	if notesHang := earlier != nil && !wait.Ready(earlier); !notesHang {
-		wait.SleepUnless(l.ctx, slowSave, done)
-	}
 }
 
 func (l *loop) Verify(build string, done func(ended time.Duration, err error)) {
@@ -195,8 +188,7 @@ func (s localSupervisor) Send(order *api.SupervisorOrder) {
 	if start := order.GetStart(); start != nil {
 		me, build := s.host.Identity.Node(), start.Release.Build
 		run := start.Release.GetRun()
-		start.Dir, start.Frozen = s.host.Payload.Location(build)
-		start.Listen = s.bound(run.GetListen())
+		start.Dir, start.Listen = s.host.Payload.Dir(build), s.bound(run.GetListen())
 		start.PortListens = map[string]string{}
 		for name, port := range run.GetPorts() {
 			if port.GetListen() != "" {
@@ -213,7 +205,7 @@ func (s localSupervisor) Send(order *api.SupervisorOrder) {
 		start.Secrets = s.secrets.variables(s.service, secrets)
 		maps.Copy(start.Env, map[string]string{
 			"FLEETWAVE_HOST": me.Name, "FLEETWAVE_REGION": me.Region, "FLEETWAVE_RACK": me.Rack,
-			"FLEETWAVE_SERVICE": s.service, "FLEETWAVE_BUILD": fleet.NamedBuild(start.Release),
+			"FLEETWAVE_SERVICE": s.service, "FLEETWAVE_BUILD": build,
 		})
 	}
 	s.Supervisor.Send(order)

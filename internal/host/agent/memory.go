@@ -173,13 +173,7 @@ func (d *diskMemory) Save(service string, memory *api.HostMemory) error {
 
 func (d *diskMemory) Note(service string, memory *api.HostMemory) {
 	if data, err := encodeMemory(memory); err == nil {
-		d.changeNote(service, memory, func(path string) error {
-			// A note need outlast only the agent. Where /run is on a busy disk, a sync would leave the old one there for seconds.
-			if err := os.WriteFile(path+".new", data, 0o600); err != nil {
-				return err
-			}
-			return os.Rename(path+".new", path)
-		})
+		d.changeNote(service, memory, func(path string) error { return atomicfile.WriteFile(path, data, 0o600) })
 	}
 }
 

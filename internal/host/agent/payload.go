@@ -23,7 +23,7 @@ type swarmPayload struct {
 
 	changed chan struct{}
 	keep    chan []string // the newest list of builds to keep, until run has removed the others
-	kept    chan []string // the same list after that, for lookAfterBuilds
+	kept    chan []string // the same list after that, for lookAfterLinks
 	// unscanned has the builds that an earlier process left, until the cache has hashed them, and for each a function that
 	// starts that. A build that is only part of a chain is never asked for, and is hashed on the way to those that are.
 	unscanned sync.Map
@@ -91,17 +91,12 @@ func (p *swarmPayload) Verify(ctx context.Context, build string) error {
 	if !ok {
 		return fmt.Errorf("build %s is not on this disk", fleet.Short(build))
 	}
-	if p.programs.needAFolder() {
-		return held.VerifyInFolder(ctx)
-	}
 	return held.Verify(ctx)
 }
 
-func (p *swarmPayload) Location(build string) (string, string) {
-	held, ok := p.cache.Get(build)
-	if !ok {
-		return "", ""
+func (p *swarmPayload) Dir(build string) string {
+	if held, ok := p.cache.Get(build); ok {
+		return held.Dir()
 	}
-	dir, frozen := held.Location()
-	return dir, string(frozen)
+	return ""
 }

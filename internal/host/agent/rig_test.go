@@ -55,7 +55,7 @@ func agentMain(identityDir, dataDir string) {
 	err := Run(ctx, Config{
 		TrustPrograms: os.Geteuid() != 0 || !contain.HasCgroupV2(),
 		Identity:      id, DataDir: dataDir, Listen: id.Node().Address, Log: slog.Default(),
-		BuildMemory: memory, neverFreezes: os.Getenv(neverFreezesEnv) == "true",
+		BuildMemory: memory,
 		beforeStep: func(step string) error {
 			crash := filepath.Join(identityDir, "crash")
 			text, _ := os.ReadFile(crash)
@@ -73,7 +73,7 @@ func agentMain(identityDir, dataDir string) {
 	syscall.Exit(0)
 }
 
-const buildMemoryEnv, neverFreezesEnv = "TEST_BUILD_MEMORY", "TEST_NEVER_FREEZES"
+const buildMemoryEnv = "TEST_BUILD_MEMORY"
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -95,7 +95,6 @@ type rig struct {
 	dir, data, address string
 	epoch              uint64
 	buildMemory        int64  // for the next agent that is started
-	neverFreezes       bool   // the same
 	noise              []byte // if set, the large file that every build has
 
 	agent  *exec.Cmd
@@ -148,7 +147,7 @@ func newRigOn(t *testing.T, data string) *rig {
 
 func (r *rig) startAgent() {
 	agent, exited := exec.Command(must(os.Executable()), "agent", r.dir, r.data), make(chan struct{})
-	agent.Stderr, agent.Env = r.Output(), append(os.Environ(), fmt.Sprint(buildMemoryEnv, "=", r.buildMemory), fmt.Sprint(neverFreezesEnv, "=", r.neverFreezes))
+	agent.Stderr, agent.Env = r.Output(), append(os.Environ(), fmt.Sprint(buildMemoryEnv, "=", r.buildMemory))
 	r.relay.forget()
 	check(agent.Start())
 	go func() {

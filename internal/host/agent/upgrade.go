@@ -22,7 +22,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
-	"github.com/fleetwave/fleetwave/internal/support/frozenfs"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -268,7 +267,7 @@ func (u *upgrader) start(ctx context.Context, start *api.StartProgram) {
 	p := &agentProgram{Program: &api.Program{Id: start.Program, Release: start.Release, StartedNs: int64(clock.Boot())}}
 	u.programs = append(u.programs, p)
 	var err error
-	if p.binary, err = u.binaryFor(start); err != nil {
+	if p.binary, err = u.binaryIn(start.Dir); err != nil {
 		p.fail(api.Program_FAULT_HOST, "was not started: "+err.Error())
 		return
 	}
@@ -307,18 +306,6 @@ func (u *upgrader) tryExec(a launcher.Agent, permitEnds time.Duration) error {
 	_ = version.Process.Kill()
 	_ = version.Wait()
 	return nil
-}
-
-func (u *upgrader) binaryFor(start *api.StartProgram) (launcher.Agent, error) {
-	if start.Dir != "" {
-		return u.binaryIn(start.Dir)
-	}
-	mount, err := frozenfs.Handle(start.Frozen).Open()
-	if err != nil {
-		return launcher.Agent{}, err
-	}
-	defer mount.Close()
-	return u.binaryIn(frozenfs.PathOf(mount))
 }
 
 // binaryIn returns the agent that a verified build means for this host, and makes sure that the launcher can start it.

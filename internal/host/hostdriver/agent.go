@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -32,7 +33,7 @@ type Environment interface {
 	RefreshMemberList()
 	// Save calls done once the memory would survive a power cut.
 	Save(service string, memory *api.HostMemory, done func(error))
-	// Note leaves a memory for the next agent while saves hang or fail. It need not survive a reboot.
+	// Note leaves a memory for the next agent while a Save hangs. It need not survive a reboot.
 	Note(service string, memory *api.HostMemory)
 	// Verify reads a build back from the disk and checks its hashes. It reports when the reading ended.
 	Verify(build string, done func(ended time.Duration, err error))
@@ -104,8 +105,6 @@ type Config struct {
 	Tracer  Tracer // may be nil
 	// Processor and Version are reported, if they are set.
 	Processor, Version string
-	// ProgramProcessor is the processor whose programs the host runs. It need not be that of the agent itself.
-	ProgramProcessor string
 	// Run and Machine are for api.Report.
 	Run     uint64
 	Machine string
@@ -165,7 +164,7 @@ func (a *Agent) Step() time.Duration {
 func (a *Agent) noticeNewLabels() {
 	before := a.node
 	a.node = a.Identity.Node()
-	if a.node == before || fleet.SameLabels(a.node, before) {
+	if a.node == before || maps.Equal(a.node.Labels, before.Labels) {
 		return
 	}
 	a.Log.Info("this host has new labels", "labels", a.node.Labels)

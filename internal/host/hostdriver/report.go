@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 const (
@@ -41,7 +40,7 @@ func (a *Agent) report(now time.Duration) (wake time.Duration) {
 	}
 	switch {
 	case r.sentAt != 0 && now < r.sentAt+gap && slices.EqualFunc(services, r.last, sameNews):
-	case r.sentAt != 0 && !slices.ContainsFunc(a.services, (*service).isSampled) && slices.Equal(services, r.last):
+	case r.sentAt != 0 && !fetching && slices.Equal(services, r.last):
 		r.sentAt = now
 		a.send(&api.HostToRelay{Repeat: true, Traffic: a.traffic()})
 	default:
@@ -103,23 +102,7 @@ func (a *Agent) withFlows(report *api.ServiceReport) *api.ServiceReport {
 			flows = append(flows, flow)
 		}
 	}
-	facts := a.withBottleneck(a.service(report.Service), report.Facts, flows)
-	flows = a.service(report.Service).underTheirNames(flows)
-	return &api.ServiceReport{Service: report.Service, Epoch: report.Epoch, Facts: facts, Trouble: report.Trouble, Flows: flows}
-}
-
-// underTheirNames reports the flow of a variant as that of its bundles.
-func (s *service) underTheirNames(flows []*api.Flow) (named []*api.Flow) {
-	for _, flow := range flows {
-		for _, name := range s.machine.NamesOf(flow.Build) {
-			if name != flow.Build {
-				flow = fleet.ShallowCopy(flow)
-				flow.Build = name
-			}
-			named = append(named, flow)
-		}
-	}
-	return named[:min(len(named), maxFlows)]
+	return &api.ServiceReport{Service: report.Service, Epoch: report.Epoch, Facts: report.Facts, Trouble: report.Trouble, Flows: flows}
 }
 
 // sameNews ignores the epoch. No decision waits for it, and otherwise every host would answer every goal at once.

@@ -29,10 +29,6 @@ type service struct {
 	goal *api.Signed
 	// supervisorVersion is the version of Fleetwave that the supervisor runs, or is empty if there is no supervisor.
 	supervisorVersion string
-	// verifying has the builds that are being verified, and saving says that the memory is being written.
-	verifying  []string
-	saving     bool
-	bottleneck bottleneckMeter
 
 	// The rest is the outcome of the last step.
 	wakeAt time.Duration
@@ -72,7 +68,7 @@ func (a *Agent) position(name string) (int, bool) {
 func (a *Agent) addService(name string, memory *api.HostMemory, goal *api.Goal) *service {
 	s := &service{name: name, log: a.Log.With("service", name)}
 	s.machine = reconcile.New(a.Env.Now(), reconcile.Config{
-		Host: a.Identity.Node(), ProofKey: a.Identity.ProofKey(), Nonce: a.newNonce, Holding: a.Builds.Holding, Processor: a.ProgramProcessor,
+		Host: a.Identity.Node(), ProofKey: a.Identity.ProofKey(), Nonce: a.newNonce, Holding: a.Builds.Holding,
 		MissingSecret: func(refs []*api.SecretRef) error { return a.Secrets.Missing(name, refs) },
 	}, memory, goal)
 	s.supervisor = a.Env.ConnectSupervisor(name, func(state *api.SupervisorState) {
@@ -156,11 +152,7 @@ func (a *Agent) carryOut(s *service, action reconcile.Action) {
 	level := slog.LevelDebug
 	switch {
 	case action.Save != nil:
-		s.saving = true
-		a.Env.Save(s.name, action.Save, func(err error) {
-			s.saving = false
-			s.touch().Saved(a.Env.Now(), err)
-		})
+		a.Env.Save(s.name, action.Save, func(err error) { s.touch().Saved(a.Env.Now(), err) })
 	case action.Note != nil:
 		a.Env.Note(s.name, action.Note)
 	case action.Verify != "":
@@ -182,9 +174,7 @@ func (a *Agent) carryOut(s *service, action reconcile.Action) {
 }
 
 func (a *Agent) verify(s *service, build string) {
-	s.verifying = append(s.verifying, build)
 	a.Env.Verify(build, func(ended time.Duration, err error) {
-		s.verifying = slices.DeleteFunc(s.verifying, func(other string) bool { return other == build })
 		if err != nil {
 			s.log.Warn("a build failed verification", "error", err)
 		}

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 
 	"github.com/pires/go-proxyproto"
 
@@ -23,7 +22,6 @@ type Backend struct {
 	Meter *Meter
 
 	run     *api.Run
-	unready atomic.Bool
 	clients sync.WaitGroup // the connections and requests that are being passed to the program
 	// byAddress has the backend for each of the program's fronts, by the front's address. Their clients all count as this one's.
 	byAddress map[string]*Backend
@@ -79,12 +77,6 @@ func (b *Backend) RouteNamed(name, address string, port *Backend) {
 
 // Routed returns the port that Route gave to an address.
 func (b *Backend) Routed(address string) *Backend { return b.byAddress[address] }
-
-// AddClient counts a client that reaches the program in another way, until done is called. The backend must still be the router's.
-func (b *Backend) AddClient() (done func()) {
-	b.clients.Add(1)
-	return b.clients.Done
-}
 
 // AwaitClients returns once the backend has no clients. The router must have stopped sending it new ones.
 func (b *Backend) AwaitClients() { b.clients.Wait() }

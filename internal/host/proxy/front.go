@@ -240,25 +240,8 @@ func (f *Front) Pause() {
 	}
 }
 
-// Yield leaves new clients to another process that accepts from the same socket, and tells those of HTTP to connect again.
-func (f *Front) Yield() {
-	f.Pause()
-	f.EndKeepAlive()
-	f.router.yielded.Store(true)
-}
-
-// Leave is Yield for good. Unlike Close, it does nothing to the socket but let go of it.
-func (f *Front) Leave() {
-	f.Yield()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	unix.Close(f.socket)
-	f.socket = -1
-}
-
-// Resume undoes EndKeepAlive, Pause and Yield.
+// Resume undoes EndKeepAlive and Pause.
 func (f *Front) Resume() {
-	f.router.yielded.Store(false)
 	f.router.parting.Store(false)
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -93,18 +93,7 @@ func isRepeatable(r *http.Request) bool {
 	return r.ContentLength == 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead)
 }
 
-// endsConnectionAfter reports whether a client is to be told to connect again. In HTTP/2 its other requests are finished first.
-func (router *Router) endsConnectionAfter(r *http.Request) bool {
-	if r.ProtoMajor != 1 {
-		return router.yielded.Load()
-	}
-	return (router.parting.Load() || router.closed.Load()) && r.Header.Get("Upgrade") == ""
-}
-
 func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
-	if router.answersReadiness(w, r) {
-		return
-	}
 	// Otherwise the server would read and discard the request's body as soon as the answer begins.
 	_ = http.NewResponseController(w).EnableFullDuplex()
 	if r.Trailer == nil && r.ContentLength < 0 {
@@ -118,7 +107,7 @@ func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
 	} else {
 		r = r.WithContext(hungUp)
 	}
-	if router.endsConnectionAfter(r) {
+	if (router.parting.Load() || router.closed.Load()) && r.ProtoMajor == 1 && r.Header.Get("Upgrade") == "" {
 		w.Header().Set("Connection", "close")
 	}
 	body := &requestBody{source: r.Body}

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
@@ -33,16 +32,12 @@ type Router struct {
 	closed atomic.Bool
 	// parting is set while that front keeps no connection alive.
 	parting atomic.Bool
-	// yielded is set while another process takes that front's new clients. Those of HTTP/2 are then told to connect again too.
-	yielded atomic.Bool
 
 	versions versions
 }
 
 // routes is what the routers of a service's fronts share, so that one switch moves all of its ports.
 type routes struct {
-	advertised atomic.Pointer[api.Advertise]
-
 	mu       sync.Mutex
 	backend  *Backend      // nil while nothing serves
 	switched chan struct{} // closed and replaced at each switch
@@ -93,9 +88,6 @@ func (r *Router) Switch(next *Backend, permitted func() bool) bool {
 	if !permitted() {
 		r.backend = previous
 		return false
-	}
-	if next != nil {
-		r.Advertise(next.run)
 	}
 	r.holdUntil, r.expected = 0, false
 	close(r.switched)

@@ -13,9 +13,6 @@ func (m *Machine) advance() {
 	m.choose()
 	m.stopUnwanted()
 	m.killOverdue()
-	if m.cancelsStop() {
-		return
-	}
 	if m.want == nil {
 		m.shutDown()
 		return
@@ -65,7 +62,6 @@ func (m *Machine) stopUnwanted() {
 func (m *Machine) shutDown() {
 	switch p := m.serving(); {
 	case m.awaitsSave():
-	case p != nil && (m.isLeavingBalancers(p) || !m.mayDrain(p) || !m.hasLeftBalancers(p)):
 	case p != nil:
 		m.stop(p, "the goal assigns nothing to this host")
 	case m.supervisorInUse && len(m.supervisor.Programs) == 0:
@@ -88,9 +84,6 @@ func (m *Machine) start() {
 		}
 		return
 	}
-	if m.isLeavingBalancers(m.serving()) {
-		return
-	}
 	if m.awaitsExit(r) {
 		return
 	}
@@ -111,15 +104,15 @@ func (m *Machine) start() {
 	if m.hasUncountedFailure(r) {
 		return // Counting the last failure may make the host give up on the release.
 	}
+	if m.mustSaveRunning(r) {
+		return
+	}
 
 	if old := m.serving(); old != nil {
 		if why := m.reasonToMakeWay(old, r, m.permits.grant); why != "" {
 			m.makeWay(old, r, ends, why)
 			return
 		}
-	}
-	if m.mustSaveRunning(r) {
-		return
 	}
 
 	m.forgetVerification(c)

@@ -47,25 +47,22 @@ func (rs *releases) Wants() (stages []*api.Stage) {
 		return nil
 	}
 	add := func(s *api.Stage) {
-		if !rs.isForeign(s.Build) && !slices.ContainsFunc(stages, func(t *api.Stage) bool { return t.Build == s.Build }) {
+		if !slices.ContainsFunc(stages, func(t *api.Stage) bool { return t.Build == s.Build }) {
 			stages = append(stages, s)
 		}
 	}
 	if rs.assigned.Fallback != nil && rs.gaveUp(rs.assigned.Release) {
-		add(fleet.WithPriority(rs.stage(rs.assigned.Fallback), api.Stage_PRIORITY_ROLLBACK))
+		add(rs.stage(rs.assigned.Fallback))
 	}
 	if r := rs.assigned.Release; r != nil {
-		priority := api.Stage_PRIORITY_UNSPECIFIED
-		if r.Id == rs.stable().GetId() {
-			priority = api.Stage_PRIORITY_ROLLBACK
-		}
-		add(fleet.WithPriority(rs.stage(r), priority))
+		s := rs.stage(r)
+		add(&api.Stage{Build: s.Build, SizeBytes: s.SizeBytes, Base: s.Base, ForGroup: s.ForGroup, Urgent: r.Id == rs.stable().GetId()})
 	}
 	for _, s := range rs.prefetches() {
 		add(s)
 	}
 	for _, r := range rs.memory.Good {
-		add(fleet.WithPriority(rs.stage(r), api.Stage_PRIORITY_SPARE))
+		add(rs.stage(r))
 	}
 	return stages
 }
@@ -88,7 +85,7 @@ func (m *Machine) Keeps() (builds []string, ok bool) {
 	}
 	// A power cut would bring back the saved goal. The host could then need its good builds, but must not start a withdrawn one.
 	for _, r := range m.disk.saved.memory.GetGood() {
-		if !m.goalIsSaved() && !m.isWithdrawn(r) {
+		if !m.goalIsSaved() && !slices.Contains(m.goal.Withdrawn, r.Build) {
 			builds = append(builds, r.Build)
 		}
 	}

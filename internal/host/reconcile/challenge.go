@@ -54,14 +54,12 @@ func (pv *prover) answerChallenges() {
 }
 
 func (pv *prover) answer(c *api.Challenge) {
-	attest, prove := pv.attestHealth, fleet.Prove
+	attest := pv.attestHealth
 	if c.FailedIn != "" {
 		attest = pv.attestFailure
-	} else if pv.restsOnEarlierBake(c) {
-		prove = fleet.ProveEarlierBake
 	}
 	if statement, met := attest(c); met {
-		pv.act(Action{Proof: &api.Proof{Nonce: c.Nonce, Mac: prove(pv.ProofKey, c)}, Why: "prove that " + statement})
+		pv.act(Action{Proof: &api.Proof{Nonce: c.Nonce, Mac: fleet.Prove(pv.ProofKey, c)}, Why: "prove that " + statement})
 	} else {
 		pv.act(Action{Proof: &api.Proof{Nonce: c.Nonce}, Why: "decline a challenge: " + statement})
 	}
@@ -79,8 +77,6 @@ func (pv *prover) attestFailure(c *api.Challenge) (statement string, met bool) {
 		return "the release's requests have gone worse here", true
 	case c.ByTraffic:
 		return "that release's requests have not gone worse here", false
-	case c.ToBlame && !pv.isToBlame(record):
-		return "that release has not failed here in a way that its fallback does not", false
 	case c.HealthyForMs > 0 && record.GetFailed():
 		at, known := pv.faultAt[c.FailedIn]
 		if c.FirstFailure {
@@ -96,54 +92,23 @@ func (pv *prover) attestFailure(c *api.Challenge) (statement string, met bool) {
 	return "that release has not failed here", false
 }
 
-// isToBlame reports whether the host would report what makes it one of a candidate's accusers.
-func (pv *prover) isToBlame(record *api.Record) bool {
-	switch record.GetFallback() {
-	case api.Record_FALLBACK_FAILS:
-		return false
-	case api.Record_FALLBACK_UNKNOWN:
-		return wasWellWithoutTraffic(record)
-	}
-	return record.GetRounds() > 1 || record.GetFallback() == api.Record_FALLBACK_STARTS && !pv.owesSecondLook(record)
-}
-
 // attestHealth reports whether the release is as healthy here as the challenge says, with a statement for the log.
 func (pv *prover) attestHealth(c *api.Challenge) (statement string, met bool) {
 	p := pv.serving()
+	healthyFor := time.Duration(pv.supervisor.AtNs - p.GetHealthySinceNs())
 	switch {
-	case pv.runsOnce():
-		r := pv.assigned.Release
-		if c.Release == r.Id && c.NoFailureIn == r.Rollout && pv.record(r).GetDone() {
-			return name(r) + " has exited with 0", true
-		}
-		return "that run is not done here", false
 	case p == nil || p.GetRelease().GetId() != c.Release:
 		return "that release does not serve", false
 	case p.HealthySinceNs == 0:
 		return "the release is not passing its checks", false
-	case pv.restsOnEarlierBake(c):
-		return name(p.Release) + " is healthy, and served its bake earlier", true
-	case pv.healthyFor().Milliseconds() < c.HealthyForMs:
-		return fmt.Sprintf("the release has been healthy for only %v", pv.healthyFor().Round(time.Millisecond)), false
+	case healthyFor.Milliseconds() < c.HealthyForMs:
+		return fmt.Sprintf("the release has been healthy for only %v", healthyFor.Round(time.Millisecond)), false
 	case c.NoFailureIn != "" && !pv.neverFailed(p.Release, c.NoFailureIn):
 		return "the release has failed here, or has not run here in that canary run", false
 	case c.NoFailureIn != "" && c.ByTraffic && pv.trafficIsWorse(c.NoFailureIn, c.IgnoreLatency):
 		return "the release's requests have gone worse here", false
-	case c.AsControl && !pv.trafficIsSteady(c.IgnoreLatency):
-		return "the release has had no requests here, or they have turned worse", false
 	}
 	return name(p.Release) + " is healthy", true
-}
-
-// healthyFor is how long the serving program has passed its checks without a break. It must be passing them.
-func (pv *prover) healthyFor() time.Duration {
-	return time.Duration(pv.supervisor.AtNs - pv.serving().GetHealthySinceNs())
-}
-
-// restsOnEarlierBake reports whether only a bake that the host has saved is long enough for the challenge.
-func (pv *prover) restsOnEarlierBake(c *api.Challenge) bool {
-	p := pv.serving()
-	return p != nil && c.NoFailureIn == "" && pv.healthyFor().Milliseconds() < c.HealthyForMs && pv.hasServedBake(p, c.HealthyForMs)
 }
 
 // neverFailed reports whether the release has run here in a rollout or canary run, and has no failure, counted or not.

@@ -132,9 +132,6 @@ func (f *failures) hasUncountedFailure(r *api.Release) bool {
 // noteFailure counts a failure, and blames either the host or the release. A program that never began to run is always
 // the host's fault, however often that happens.
 func (f *failures) noteFailure(r *api.Release, p *api.Program, why string, excusable bool) {
-	if p.Ran || p.Fault != api.Program_FAULT_HOST {
-		f.voidBake(r)
-	}
 	if f.noteFailureBeside(p) {
 		return
 	}
@@ -196,8 +193,7 @@ func (f *failures) strike(r *api.Release, p *api.Program, why string) {
 	record.Strikes++
 	// The host gives up at once if the start timed out, or if a restart failed while clients were waiting. More tries
 	// would take too long. A second look is a single try.
-	keptClientsWaiting := record.Strikes > 1 && p.ReadyNs == 0 && !f.served()
-	if failsSecondLook || p.Fault == api.Program_FAULT_NEVER_READY || keptClientsWaiting || f.hasHadItsTraffic(p, record) {
+	if failsSecondLook || p.Fault == api.Program_FAULT_NEVER_READY || record.Strikes > 1 && p.ReadyNs == 0 && !f.served() {
 		record.Strikes = max(record.Strikes, MaxTries)
 	}
 	f.answerForFallback(p, api.Record_FALLBACK_FAILS)
@@ -210,16 +206,6 @@ func (f *failures) strike(r *api.Release, p *api.Program, why string) {
 	}
 	f.failedAt[r.Rollout], f.faultAt[r.Rollout] = f.now, time.Duration(p.FaultNs)
 	f.blockedStarts = 0
-}
-
-// hasHadItsTraffic reports whether a candidate that has failed after getting ready is to be restarted no more. Two such failures are all that a
-// verdict needs. One may be an accident, so only run.health.fail_fast stops there.
-func (f *failures) hasHadItsTraffic(p *api.Program, record *api.Record) bool {
-	served := p.ReadyNs != 0 && p.FaultNs > p.ReadyNs
-	if fallback := f.assigned.Fallback; !served || !f.isCandidate(p) || fallback == nil || f.lacks(fallback) {
-		return false
-	}
-	return p.Release.GetRun().GetHealth().GetFailFast() || min(record.Strikes, record.Rounds) > 1
 }
 
 func (f *failures) noteHostError(r *api.Release, why string) {
@@ -331,10 +317,4 @@ func (f *failures) startTimeout(r *api.Release) time.Duration {
 		return min(limit, 2*last+restartSlack)
 	}
 	return limit
-}
-
-// restartHasHelped reports whether a new program serves well in place of the one that failed last. If none does, it was not age that made that one fail.
-func (f *failures) restartHasHelped(record *api.Record) bool {
-	p := f.serving()
-	return f.served() && !faulty(p) && p.GetRelease().GetRollout() == record.Rollout
 }

@@ -14,7 +14,6 @@
 //     that an unhealthy predecessor may have kept from starting (obstacle.go).
 //  5. A program of a stop-first release never runs beside another. The one that serves is stopped for its successor only
 //     when that could be started at once. The same holds for one that is in the way of its successor.
-//  6. A program with run.once is started only for the ticket that the goal names, and once: see once.go.
 //
 // Start reading at Machine, and then Machine.Step, choose and advance.
 package reconcile
@@ -39,8 +38,6 @@ const (
 type Config struct {
 	Host     *api.Node
 	ProofKey []byte
-	// Processor chooses the host's variant of each bundle.
-	Processor string
 	// Nonce returns fleet.NonceBytes bytes that nobody can foresee.
 	Nonce func() []byte
 	// Holding says, without blocking, what is on disk of a build. Call Step when its answers change.
@@ -90,9 +87,6 @@ type Machine struct {
 	*permits
 	*prover
 	turn turn
-	// firstDrainPermit is when the present attempt to drain got its first permit, or zero.
-	firstDrainPermit time.Duration
-	ticket           ticket
 
 	// The choice of the last step.
 	want          *api.Release // what the host should be running; nil for nothing
@@ -110,7 +104,6 @@ type situation struct {
 // New returns the machine for a service. Memory is what was last saved, and goal is the goal in it, with its signature
 // checked. Both are nil if the service is new to the host.
 func New(now time.Duration, config Config, memory *api.HostMemory, goal *api.Goal) *Machine {
-	goal = fleet.GoalFor(goal, config.Processor)
 	s := &situation{
 		programs: &programs{step: &step{startedAt: now, now: now}},
 		releases: &releases{
@@ -118,7 +111,6 @@ func New(now time.Duration, config Config, memory *api.HostMemory, goal *api.Goa
 			failedAt: map[string]time.Duration{}, faultAt: map[string]time.Duration{}, firstFaultAt: map[string]time.Duration{},
 		},
 	}
-	s.refuseForeignBuilds()
 	m := &Machine{
 		situation: s, disk: &disk{situation: s}, verifier: &verifier{situation: s}, trafficWatch: &trafficWatch{situation: s},
 		obstacles: &obstacles{situation: s},
@@ -143,7 +135,6 @@ func (m *Machine) Goal(signed *api.Signed, goal *api.Goal) bool {
 	if m.goal != nil && goal.Epoch <= m.goal.Epoch {
 		return false
 	}
-	goal = fleet.GoalFor(goal, m.Processor)
 	m.goal, m.assigned = goal, fleet.Assign(goal, m.Host)
 	m.memory.Goal, m.dirty = signed, true
 	return true
@@ -160,7 +151,6 @@ func (m *Machine) Supervisor(state *api.SupervisorState) {
 	if m.supervisor == nil && state.Version != 0 {
 		m.supervisorInUse = true
 	}
-	m.doubtAdoptedCandidate() // Or it would stand in for its replacement, whose loss would then go unseen.
 	wanted := m.liveProgram(m.want)
 	m.supervisor = state
 	m.noteLoss(wanted, m.want)
@@ -184,14 +174,11 @@ func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration)
 	if m.served() {
 		m.blockedStarts = 0
 	}
-	if m.supervisorIsCurrent() && m.runsOnce() {
-		m.advanceOnce()
-	} else if m.supervisorIsCurrent() {
+	if m.supervisorIsCurrent() {
 		m.reviewObstacle()
 		m.reviewStartProof()
 		m.reviewRunning()
 		m.countFailures()
-		m.reviewBake()
 		m.reviewFallbackCheck()
 		m.reviewSecondLook(m.permits.fanIn)
 		m.save()

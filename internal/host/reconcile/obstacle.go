@@ -39,8 +39,6 @@ type obstacle struct {
 	whyKept string
 	// byCandidate says that this successor was a candidate. Its failure counts only while the program is unhealthy.
 	byCandidate bool
-	// missedAStart says that a successor has once failed before it began to run.
-	missedAStart bool
 	// madeWay says that the program has been told to stop for its successor's sake.
 	madeWay bool
 }
@@ -64,7 +62,7 @@ func (o *obstacles) reviewObstacle() {
 // mayHaveSucceeded reports whether the serving release may have left the goal only because later ones succeeded while the host heard nothing.
 func (o *obstacles) mayHaveSucceeded(r *api.Release) bool {
 	stable, fallback := fleet.Good(o.goal, o.assigned)
-	return max(r.Sequence, o.obstacle.knownUnder) < cmp.Or(fallback, stable).GetSequence() && !o.isWithdrawn(r)
+	return max(r.Sequence, o.obstacle.knownUnder) < cmp.Or(fallback, stable).GetSequence() && !slices.Contains(o.goal.Withdrawn, r.Build)
 }
 
 // noteFailureBeside takes note of a failure. It reports whether that says nothing of the release, which is to be tried alone at once.
@@ -79,10 +77,6 @@ func (o *obstacles) noteFailureBeside(p *api.Program) (triedInVain bool) {
 	}
 	if (good || !sick(old)) && !includes(o.good(), p.Release) {
 		return false // A candidate may simply be bad, so only a good release shows that a good or healthy program is in the way.
-	}
-	if neverRan := p.Fault == api.Program_FAULT_HOST && !p.Ran; good && neverRan && !o.obstacle.missedAStart {
-		o.obstacle.missedAStart = true // The host may only have been frozen until the permit ran out.
-		return false
 	}
 	o.obstacle.successor, o.obstacle.byCandidate = p.Fault, !includes(o.good(), p.Release)
 	o.obstacle.whyKept = name(p.Release) + " " + p.Why

@@ -37,7 +37,7 @@ func (rs *releases) good() (releases []*api.Release) {
 
 	releases = append(releases, stable)
 	for _, r := range append([]*api.Release{fallback}, remembered...) {
-		if r != nil && r.Sequence <= stable.Sequence && !rs.isWithdrawn(r) && !includes(releases, r) {
+		if r != nil && r.Sequence <= stable.Sequence && !slices.Contains(rs.goal.Withdrawn, r.Build) && !includes(releases, r) {
 			releases = append(releases, r)
 		}
 	}
@@ -72,9 +72,7 @@ func (rs *releases) isOlderGood(r *api.Release) bool {
 // isCopyOfGood reports whether a release has the build and the settings of a good one, as that of a canary run may. The end of its
 // run has rolled nothing back.
 func (rs *releases) isCopyOfGood(r *api.Release) bool {
-	return slices.ContainsFunc(rs.good(), func(good *api.Release) bool {
-		return fleet.NamedBuild(good) == fleet.NamedBuild(r) && proto.Equal(good.Run, r.Run)
-	})
+	return slices.ContainsFunc(rs.good(), func(good *api.Release) bool { return good.Build == r.Build && proto.Equal(good.Run, r.Run) })
 }
 
 // holds reports whether the host has all that it needs to start the release: its whole build, and its secrets.
@@ -135,4 +133,4 @@ func first(match func(*api.Release) bool, releases ...*api.Release) *api.Release
 	return nil
 }
 
-func name(r *api.Release) string { return "build " + fleet.Short(fleet.NamedBuild(r)) }
+func name(r *api.Release) string { return "build " + fleet.Short(r.GetBuild()) }

@@ -39,12 +39,9 @@ func (m *Machine) Report() *api.ServiceReport {
 		addFact(r.Rounds > 1 && m.hasCandidate() && r.Rollout == m.assigned.Release.Rollout, api.Fact_KIND_FAILED_TWICE, r.Rollout)
 		addFact(r.HostLosses > 1, api.Fact_KIND_WENT_DOWN_TWICE, r.Rollout)
 		addFact(r.Strikes > 1, api.Fact_KIND_KEEPS_FAILING, r.Rollout)
-		if age := fleet.Millis(r.RanMs); age >= fleet.LeastAge && m.restartHasHelped(r) {
-			addFact(true, api.Fact_KIND_FAILED_AT_AGE, fleet.AgeSubject(r.Rollout, age))
-		}
 		if r.Failures > 0 {
 			report.Facts = append(report.Facts, &api.Fact{
-				Kind: api.Fact_KIND_FAILURES, Subject: r.Rollout, Count: fleet.FailureCount(r.Failures),
+				Kind: api.Fact_KIND_FAILURES, Subject: r.Rollout, Count: min(r.Failures, fleet.MaxFailuresReported),
 			})
 		}
 	}
@@ -53,20 +50,13 @@ func (m *Machine) Report() *api.ServiceReport {
 	addFact(m.keepsRolledBack(), api.Fact_KIND_KEEPS_ROLLED_BACK, m.stable().GetId())
 	addFact(m.leftBehind != nil, api.Fact_KIND_LEFT_BEHIND, m.leftBehind.GetId())
 	addFact(m.blocked(), api.Fact_KIND_BLOCKED, "")
-	addFact(m.isStopping(), api.Fact_KIND_STOPPING, "")
 	report.Facts = append(report.Facts, m.oldProgramFacts()...)
-	report.Facts = append(report.Facts, m.hostLossFacts()...)
 	// A relay hangs up on a host that has too many facts. The least urgent builds are the ones to leave out.
 	for _, s := range m.Wants() {
-		for _, name := range m.NamesOf(s.Build) {
-			addFact(m.Holding(s.Build).Whole, api.Fact_KIND_HOLDS, name)
-		}
+		addFact(m.Holding(s.Build).Whole, api.Fact_KIND_HOLDS, s.Build)
 	}
 	report.Facts = report.Facts[:min(len(report.Facts), fleet.MaxFactsPerService)]
 	report.Trouble = fleet.Clip(m.trouble(), fleet.MaxTroubleBytes)
-	if m.runsOnce() {
-		m.reportOnce(report)
-	}
 	return report
 }
 
@@ -109,8 +99,6 @@ func (m *Machine) trouble() string {
 		return cmp.Or(m.fetchTrouble(), fmt.Sprintf("restarted %s: it %s", name(release), m.record(release).LastFailure))
 	case runs(serving, release) && serving.Healthy:
 		return m.fetchTrouble()
-	case m.isForeign(release.Build):
-		return fmt.Sprintf("refuses %s: %v", name(release), m.Holding(release.Build).Trouble)
 	case m.withoutPermit:
 		return "no permit can be had; starting the last good build"
 	case m.keepsRolledBack():

@@ -84,36 +84,23 @@ func (w *trafficWatch) noteWarmUp() {
 // long before it does in all the requests together.
 type lateScore struct {
 	*traffic.Score
-	rollout          string
-	began, weighedAt time.Duration
+	rollout   string
+	weighedAt time.Duration
 }
-
-// standardLasts is how long a release that is no candidate is measured by the same past. Traffic changes over a day.
-const standardLasts = 10 * time.Minute
 
 // weighTraffic runs in each step. It weighs the warm requests about as often as the relay does.
 func (w *trafficWatch) weighTraffic() {
-	if w.warmUp.rollout == "" || w.goal.GetTraffic() == nil || fleet.IsCanaryGroup(w.assigned.Group) {
+	if w.warmUp.rollout == "" || w.goal.GetTraffic() == nil || !w.hasCandidate() || fleet.IsCanaryGroup(w.assigned.Group) {
 		w.lateScore = lateScore{}
 		return
 	}
-	s, at, total := &w.lateScore, time.Duration(w.supervisor.AtNs), w.servingTraffic().Total
-	switch {
-	case s.rollout != w.warmUp.rollout:
-		*s = lateScore{traffic.NewScore(w.pastTraffic(), w.warmUp.counters), w.warmUp.rollout, at, at}
-	case !w.hasCandidate() && at >= s.began+standardLasts:
-		*s = lateScore{traffic.NewScore(w.pastTraffic(), total), s.rollout, at, at}
-	case at >= s.weighedAt+fleet.ReportEvery*3/4:
-		s.Add(total)
-		if s.weighedAt = at; !w.hasCandidate() {
-			s.OfferPast(w.pastTraffic(), total)
-		}
+	s, at := &w.lateScore, time.Duration(w.supervisor.AtNs)
+	if s.rollout != w.warmUp.rollout {
+		*s = lateScore{traffic.NewScore(w.pastTraffic(), w.warmUp.counters), w.warmUp.rollout, at}
+	} else if at >= s.weighedAt+fleet.ReportEvery*3/4 {
+		s.Add(w.servingTraffic().Total)
+		s.weighedAt = at
 	}
-}
-
-// trafficIsSteady reports whether the serving release has had requests, and they have not turned worse.
-func (w *trafficWatch) trafficIsSteady(ignoreLatency bool) bool {
-	return w.lateScore.Score != nil && w.lateScore.IsSteady(ignoreLatency)
 }
 
 // trafficHasTurned reports whether the requests of a release in a wave have been worse for some time.

@@ -111,7 +111,7 @@ func (w *world) say(format string, args ...any) {
 func (w *world) do(words []string) {
 	verb, args := words[0], append(words[1:], "", "")
 	switch verb {
-	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [bake=10s] [stage=A,B] [stage-large=A]
+	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [stage=A,B] [stage-large=A]
 		// [older=A,B] [withdrawn=A] [leaving=A] [follows=A] [canary] [stop-first=SEQUENCE] [deleted]
 		goal := parseGoal(words[1:])
 		if body, _ := proto.Marshal(goal); !w.m.Goal(&api.Signed{Body: body}, goal) {
@@ -202,12 +202,6 @@ func (w *world) do(words []string) {
 		}
 		w.m.Challenge(c)
 		return
-	case "challenge-blame": // RELEASE
-		w.m.Challenge(&api.Challenge{Release: args[0], Nonce: []byte("n"), FailedIn: args[0], ToBlame: true})
-		return
-	case "challenge-control": // RELEASE
-		w.m.Challenge(&api.Challenge{Release: args[0], Nonce: []byte("n"), AsControl: true})
-		return
 	case "challenge-traffic-since": // RELEASE NONCE [by-errors]
 		w.m.Challenge(&api.Challenge{Release: args[0], Nonce: []byte(args[1]), FailedIn: args[0], ByTraffic: true, IgnoreLatency: args[2] != "", Dated: true})
 		return
@@ -271,7 +265,7 @@ func (w *world) duration(text string) time.Duration {
 }
 
 // A release is written as its build, "A", or "A/2" for the same release under another rollout, or "A+2" for another
-// release of the same build. A build whose name ends in "!" is run stop-first, one that ends in "@" has data, and one in "^" fails fast.
+// release of the same build. A build whose name ends in "!" is run stop-first, and one that ends in "@" has data.
 // A "#3" at the end gives a release its sequence.
 func parseGoal(words []string) *api.Goal {
 	epoch, _ := strconv.ParseUint(words[0], 10, 64)
@@ -290,7 +284,6 @@ func parseGoal(words []string) *api.Goal {
 		} else if strings.HasSuffix(build, "@") {
 			release.Run.Data = "db"
 		}
-		release.Run.Health.FailFast = strings.HasSuffix(build, "^")
 		switch key {
 		case "stable":
 			goal.Stable = release
@@ -304,9 +297,6 @@ func parseGoal(words []string) *api.Goal {
 			goal.OlderGood = strings.Split(value, ",")
 		case "wave":
 			goal.Assignments[0].AllHosts = true
-		case "bake":
-			bake, _ := time.ParseDuration(value)
-			goal.Assignments[0].BakeMs = bake.Milliseconds()
 		case "follows":
 			goal.Assignments[0].Follows = release.Id
 		case "canary":
@@ -537,9 +527,6 @@ func describe(report *api.ServiceReport) string {
 	text := fmt.Sprint("epoch ", report.Epoch)
 	for _, number := range slices.Sorted(maps.Keys(api.Fact_Kind_name)) {
 		kind := api.Fact_Kind(number)
-		if kind == api.Fact_KIND_FAILED_AT_AGE {
-			continue // It only repeats how long the transcript has waited.
-		}
 		var subjects []string
 		for _, fact := range report.Facts {
 			if fact.Kind == kind && fact.Count > 0 {

@@ -63,9 +63,6 @@ func (s *supervisor) saveWith(serving *program) {
 	for _, p := range running {
 		p.process.tether.hold(!p.outlivesSupervisor || err != nil)
 	}
-	if next := s.successor; next != nil && (next.program != serving || err != nil) {
-		s.dismissSuccessor()
-	}
 }
 
 // isRunning reports whether the program's command has begun, and any of its processes may be left.
@@ -129,9 +126,6 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDirs []string, err error)
 		socket.Close()
 	}
 	if survivor == nil {
-		if s.stood.program != nil {
-			s.router.Clear()
-		}
 		s.save()
 		return secretsDirs, nil
 	}
@@ -149,7 +143,7 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDirs []string, err error)
 	}
 	s.favour(p)
 	s.programs, s.serving = append(s.programs, p), p
-	s.takeOverFromStandIn(p)
+	s.router.Switch(p.backend, func() bool { return true })
 	// The fronts of the programs that have died with the predecessor go too. Clients of this one may be waiting in them.
 	for _, front := range s.fronts {
 		s.serveOverlap(front)
@@ -184,13 +178,6 @@ func (s *supervisor) adoptStopping(r *programRecord) error {
 
 // adoptFront takes a front's socket from the agent, or else opens the address again. The serving program may be listening there too.
 func (s *supervisor) adoptFront(r frontRecord, besideProgram bool) {
-	if front := s.fronts[r.Address]; front != nil { // This process has stood in there.
-		front.Resume()
-		if !besideProgram {
-			front.Regroup()
-		}
-		return
-	}
 	router := s.router.For(r.Address, r.Named)
 	held, _ := findHeld([]int{os.Getpid()}, map[string]bool{r.Socket: true})
 	if socket, found := held[r.Socket]; found {

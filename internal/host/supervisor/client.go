@@ -360,22 +360,8 @@ func (c *Client) spawn() (*net.UnixConn, error) {
 	if err := supervisor.Start(); err != nil {
 		return nil, err
 	}
-	go reap(supervisor)
+	go supervisor.Wait()
 	return net.DialUnix("unix", nil, socketPath(home))
-}
-
-// reap waits for a child in Go's poller, where the kernel allows that. Wait alone would hold a thread for each service.
-func reap(child *exec.Cmd) {
-	if fd, err := unix.PidfdOpen(child.Process.Pid, unix.PIDFD_NONBLOCK); err == nil {
-		process := os.NewFile(uintptr(fd), "process")
-		defer process.Close()
-		raw, _ := process.SyscallConn() // The file is not nil.
-		_ = raw.Read(func(uintptr) bool {
-			exited, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-			return exited != 0
-		})
-	}
-	_ = child.Wait()
 }
 
 // supervisorCommand is how a supervisor is started. It inherits its socket, the locks on its folder and its run folder, and the fronts' sockets.
@@ -385,10 +371,10 @@ func supervisorCommand(binary, dir, runDir, origin string, socket, lock, runLock
 		Args: []string{"fleetwave", "supervisor", "serve", dir},
 		Dir:  "/",
 		// The agent's environment may hold a token.
-		Env: append(idleEnv(),
-			"PATH="+os.Getenv("PATH"), "HOME="+os.Getenv("HOME"),
-			runDirEnv+"="+runDir, fmt.Sprint(frontsEnv, "=", len(fronts)), originEnv+"="+origin,
-		),
+		Env: []string{
+			"PATH=" + os.Getenv("PATH"), "HOME=" + os.Getenv("HOME"), "GOMAXPROCS=" + os.Getenv("GOMAXPROCS"),
+			runDirEnv + "=" + runDir, fmt.Sprint(frontsEnv, "=", len(fronts)), originEnv + "=" + origin,
+		},
 		ExtraFiles:  append([]*os.File{socketFD - 3: socket, lockFD - 3: lock, runLockFD - 3: runLock}, fronts...),
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"cmp"
 	"debug/elf"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,7 +22,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/image"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/oci"
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/starter"
 )
 
 // A program in an OCI container is started by the same starter as any other, so its permit holds just as exactly. This
@@ -33,8 +33,11 @@ import (
 //
 // A health command goes from runc straight to the second starter.
 
-// namespaceFD is the mount namespace from which a container's first starter starts. It is not passed on.
-const namespaceFD = starter.SelfFD + 1
+// The further file descriptors that a container's first starter inherits.
+const (
+	selfFD      = 5 // this binary
+	namespaceFD = 6 // the mount namespace to start from, which is not passed on
+)
 
 const defaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 
@@ -50,7 +53,7 @@ type containerSpec struct {
 
 // prepareContainer makes the program's template run in a container, and puts the image's variables in env.
 func (s *supervisor) prepareContainer(p *program, env map[string]string) (err error) {
-	c := &containerSpec{Container: oci.Container{Build: p.template.Dir}}
+	c := &containerSpec{Container: oci.Container{Build: p.order.GetDir()}}
 	if c.Runc, err = oci.FindRunc(); err != nil {
 		return err
 	}
@@ -70,12 +73,7 @@ func (s *supervisor) prepareContainer(p *program, env map[string]string) (err er
 		return err
 	}
 	memory := cmp.Or(p.run.GetLimits().GetMemoryBytes(), image.MaxMemoryBytes)
-	files, done, err := p.template.openBuild()
-	if err != nil {
-		return err
-	}
-	defer done()
-	if c.config, c.namespace, err = s.layers.Open(c.Build, files, c.FirstID, memory); err != nil {
+	if c.config, c.namespace, err = s.layers.Open(c.Build, c.FirstID, memory); err != nil {
 		return err
 	}
 	p.template.Container = c
@@ -138,15 +136,13 @@ func (s *supervisor) startBeside(p *program, command spec) (*process, error) {
 		joining := *command.Container
 		joining.Joins, joining.namespace = true, namespace
 		command.Container = &joining
-	} else if command.Frozen != "" {
-		command.Frozen, command.LastStart = command.Frozen.Via(p.process.pid, starter.FrozenDir), 0
 	}
 	return startProcess(s.containers, command, nil, io.Discard)
 }
 
 // addContainerFiles gives a starter the files that it needs for a container. runc passes on only an unbroken run of
 // files, so this binary also stands in for a socket that is absent.
-func addContainerFiles(cmd *exec.Cmd, c *containerSpec) (release func(), err error) {
+func addContainerFiles(starter *exec.Cmd, c *containerSpec) (release func(), err error) {
 	if c == nil {
 		return func() {}, nil
 	}
@@ -154,8 +150,8 @@ func addContainerFiles(cmd *exec.Cmd, c *containerSpec) (release func(), err err
 	if err != nil {
 		return nil, err
 	}
-	cmd.ExtraFiles[starter.ListenFD-3] = cmp.Or(cmd.ExtraFiles[starter.ListenFD-3], self)
-	cmd.ExtraFiles = append(cmd.ExtraFiles, self, c.namespace)
+	starter.ExtraFiles[listenFD-3] = cmp.Or(starter.ExtraFiles[listenFD-3], self)
+	starter.ExtraFiles = append(starter.ExtraFiles, self, c.namespace)
 	return func() { self.Close() }, nil
 }
 
@@ -166,31 +162,20 @@ func (s spec) inside() spec {
 	return s
 }
 
-// enterMain is a container's first starter.
-func enterMain() int {
-	var s spec
-	control, err := starter.Receive(&s)
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "fleetwave supervisor:", err)
-		return 1
-	}
-	control.Send(starter.Status{Entering: true})
-	err = s.execRunc()
-	control.Send(starter.Status{Why: "was not started: " + err.Error(), HostFault: !errors.Is(err, image.ErrInvalid)})
-	return 1
-}
-
 // execRunc replaces the first starter with runc. It returns only if it fails.
 func (s spec) execRunc() error {
+	if _, err := unix.FcntlInt(controlFD, unix.F_SETFD, 0); err != nil {
+		return err
+	}
 	c := s.Container.Container
 	for _, path := range s.Shared {
 		c.Mounts = append(c.Mounts, oci.Mount{Path: path, Writable: path != s.SecretsDir})
 	}
-	self, files := fmt.Sprint("/proc/self/fd/", starter.SelfFD), starter.SelfFD-2
+	self, files := fmt.Sprint("/proc/self/fd/", selfFD), selfFD-2
 	if s.Container.Joins {
 		return c.Join(namespaceFD, oci.Command{Args: []string{self, "supervisor", "launch"}, Files: files})
 	}
-	return c.Start(namespaceFD, s.AttachBuild, oci.Command{Args: []string{self, "supervisor", "init"}, Files: files})
+	return c.Start(namespaceFD, oci.Command{Args: []string{self, "supervisor", "init"}, Files: files})
 }
 
 // initMain is a container's first process. It runs the program through the starter, and tells the supervisor how that
@@ -201,29 +186,25 @@ func initMain() int {
 	_ = unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0)
 	_ = unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)
 	signal.Notify(make(chan os.Signal, 1)) // The supervisor signals the program itself.
-	for fd := starter.ListenFD; fd <= starter.SelfFD; fd++ {
+	for fd := listenFD; fd <= selfFD; fd++ {
 		syscall.CloseOnExec(fd)
 	}
 
-	var s spec
-	control, err := starter.Receive(&s)
+	control := os.NewFile(controlFD, "control")
+	s, err := receiveSpec(control)
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "fleetwave supervisor:", err)
+		fmt.Fprintln(os.Stderr, "fleetwave supervisor: only a supervisor can start a container:", err)
 		return 1
 	}
-	s.RenewPermit = control.RenewPermit
 	if s.Leftovers != nil {
 		stopped := make(chan os.Signal, 1)
 		signal.Notify(stopped, s.Leftovers.StopSignal)
 		defer s.Leftovers.await(stopped)
 	}
-	control.Send(starter.Status{Executing: true})
-	err = s.runUnderInit(func() { control.Send(starter.Status{Started: true}) })
-	if err == nil && s.RestEndsWithin > 0 && !awaitOnlyInit(s.RestEndsWithin) {
-		err = errDaemon
-	}
-	if err != nil {
-		control.Send(starter.Status{Why: err.Error(), HostFault: errors.As(err, new(hostError))})
+	send := json.NewEncoder(control).Encode
+	_ = send(starterStatus{Executing: true})
+	if err := s.runUnderInit(func() { _ = send(starterStatus{Started: true}) }); err != nil {
+		_ = send(starterStatus{Why: err.Error(), HostFault: errors.As(err, new(hostError))})
 		return 1
 	}
 	return 0
@@ -234,16 +215,16 @@ func (s spec) runUnderInit(started func()) error {
 	if err != nil {
 		return hostError{err}
 	}
-	socket := os.NewFile(starter.ListenFD, "socket")
-	cmd := starterCommand(s, os.Stdout, socket, theirControl)
-	err = cmd.Start()
+	socket := os.NewFile(listenFD, "socket")
+	starter := starterCommand(os.Stdout, socket, theirControl)
+	err = starter.Start()
 	theirControl.Close()
 	socket.Close()
 	if err != nil {
 		return hostError{fmt.Errorf("was not started: %w", err)}
 	}
-	go reapAllBut(cmd.Process.Pid)
-	return awaitExit(cmd.Process, control, s, started)
+	go reapAllBut(starter.Process.Pid)
+	return awaitExit(starter.Process, control, s, started)
 }
 
 // reapAllBut reaps the container's orphans as they end.

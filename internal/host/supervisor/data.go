@@ -10,9 +10,8 @@ import (
 	"strconv"
 	"syscall"
 
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/mountview"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
-	"github.com/fleetwave/fleetwave/internal/support/datadir"
 )
 
 // prepareData makes the folder of run.data, and sees that it belongs to the program's user, who must have been chosen.
@@ -29,13 +28,13 @@ func (p *program) prepareData() (err error) {
 	p.template.filledIn["DATA"] = dir
 	p.template.Shared = append(p.template.Shared, dir)
 	if filepath.IsAbs(p.run.GetData()) {
-		parent, err := mountview.FollowTrustedLinks(filepath.Dir(dir))
+		parent, err := contain.FollowTrustedLinks(filepath.Dir(dir))
 		if err != nil {
 			return err
 		}
 		dir = filepath.Join(parent, filepath.Base(dir))
 		// Even a folder that is refused may have files from an earlier version.
-		if err := cmp.Or(keepFromPurge(dir), datadir.CheckNotSwept(dir), datadir.CheckNotSwept(p.order.GetDataDir())); err != nil {
+		if err := cmp.Or(keepFromPurge(dir), refuseSwept(dir), refuseSwept(p.order.GetDataDir())); err != nil {
 			return err
 		}
 	}

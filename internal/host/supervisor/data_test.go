@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/starter"
 )
 
 func TestAHandOverThatStoppedHalfWayIsUndoneByARollback(t *testing.T) {
@@ -21,7 +20,7 @@ func TestAHandOverThatStoppedHalfWayIsUndoneByARollback(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "data")
 	prepareFor := func(user uint32) error {
 		p := newProgram(&api.StartProgram{DataDir: dir}, 0)
-		p.template = spec{Spec: starter.Spec{User: &syscall.Credential{Uid: user, Gid: user}}, filledIn: map[string]string{}}
+		p.template = spec{User: &syscall.Credential{Uid: user, Gid: user}, filledIn: map[string]string{}}
 		return p.prepareData()
 	}
 	const former, next = 5001, 5002

@@ -4,5 +4,5 @@
 // the agent can die or be upgraded while the program goes on serving. If the supervisor itself is killed, the next one adopts that program: see adopt.go.
 //
 // An order to start or to switch carries the time at which its permit ends, on the boot clock, and is never carried out
-// after that time: see package starter and (*supervisor).switchTo. A program's life is told in (*supervisor).run.
+// after that time: see starter.go and (*supervisor).switchTo. A program's life is told in (*supervisor).run.
 package supervisor

@@ -3,10 +3,8 @@ package supervisor
 import (
 	"context"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/support/clock"
@@ -29,25 +27,11 @@ func (s *supervisor) retimeFiles(p *program) {
 		return
 	}
 	ctx, done := context.WithCancel(p.wanted)
-	build, lastLink := p.template.Dir, filepath.Join(s.dir, lastBuildName)
-	var lastStart atomic.Int64
-	lastStart.Store(math.MaxInt64)
 	go func() {
 		defer done()
-		if p.order.GetFrozen() == "" {
-			retime(build, lastLink)
-			return
-		}
-		// The starter gives a frozen build its times, and they last only as long as the program.
-		if info, err := os.Lstat(lastLink); err == nil {
-			lastStart.Store(info.ModTime().Unix())
-		} else if os.IsNotExist(err) {
-			lastStart.Store(0)
-		}
-		noteStart(build, lastLink)
+		retime(p.order.GetDir(), filepath.Join(s.dir, lastBuildName))
 	}()
 	wait.Sleep(ctx, maxRetimeWait)
-	p.template.LastStart = lastStart.Load()
 }
 
 // retime touches as few files as it can, because a build whose files have changed must be read again before its next start.
@@ -65,10 +49,6 @@ func retime(build, lastLink string) {
 			return nil
 		})
 	}
-	noteStart(build, lastLink)
-}
-
-func noteStart(build, lastLink string) {
 	_ = os.Remove(lastLink)
 	_ = os.Symlink(build, lastLink)
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/internal/host/portguard"
 	"github.com/fleetwave/fleetwave/internal/host/proxy"
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/starter"
 )
 
 // A front's socket may be handed to a program, now or under later settings. The kernel filters a socket by the cgroup in which it was
@@ -51,7 +50,7 @@ func (s *supervisor) socketFromHelper(family int, filter portguard.Filter) (int,
 	}
 	defer unix.Close(pair[0])
 	theirs := os.NewFile(uintptr(pair[1]), "control")
-	helper := starterCommand(spec{}, os.Stderr, nil, theirs)
+	helper := starterCommand(os.Stderr, nil, theirs)
 	helper.Args = []string{"fleetwave", "supervisor", "socket", strconv.Itoa(family)}
 	container, err := s.containers.Start(helper)
 	theirs.Close()
@@ -88,10 +87,10 @@ func makeSocket(family string) error {
 	number, _ := strconv.Atoi(family)
 	socket, err := newSocket(number)
 	if err == nil {
-		err = unix.Sendmsg(starter.ControlFD, []byte{0}, unix.UnixRights(socket), nil, 0)
+		err = unix.Sendmsg(controlFD, []byte{0}, unix.UnixRights(socket), nil, 0)
 	}
 	if err == nil {
-		_, _ = os.NewFile(starter.ControlFD, "control").Read(make([]byte, 1))
+		_, _ = os.NewFile(controlFD, "control").Read(make([]byte, 1))
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -12,19 +13,23 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/host/proxy"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// A supervisor gives way to one of its agent's binary. It starts that successor as a stand-in (standin.go), which takes the new clients.
-// Its own clients have one drain to leave, as at a switch. It then exits, which closes whatever is still open, and the successor adopts the
-// programs as it would after a kill. The successor inherits the sockets and the locks, so nothing depends on the agent meanwhile.
+// A supervisor gives way to one of its agent's binary. Its clients have one drain to leave, as at a switch. It then leaves new clients
+// in the backlog until the requests under way have ended. If they go on, it tries again for as long as that drain lasts. It then
+// starts its successor, and exits, which closes whatever is still open. The successor adopts the programs as it would after a kill.
+// It inherits the sockets and the locks, so nothing depends on the agent meanwhile.
 
 const (
 	// maxQuietWait is how long new clients are kept waiting for the requests that are under way.
 	maxQuietWait = 3 * time.Second
 	// The list of connections is costly to read, so it is read seldom until new clients are waiting.
 	drainPoll, quietPoll = 100 * time.Millisecond, 5 * time.Millisecond
+
+	// predecessorEnv gives a supervisor the process id of the one that has started it.
+	predecessorEnv = "PREDECESSOR"
 )
 
 // handOver returns only if this supervisor is to stay.
@@ -46,88 +51,57 @@ func (s *supervisor) handOver(agent *session, origin string) {
 	if p == nil {
 		return
 	}
+	s.mu.Lock()
+	fronts, ports := maps.Clone(s.fronts), maps.Clone(s.formerPorts)
+	s.mu.Unlock()
+	for _, front := range fronts {
+		ports[front.Addr.Port] = true
+		front.EndKeepAlive()
+		defer front.Resume()
+	}
+	drainEnds := time.Now().Add(p.drainLimit())
+	stayed := s.awaitPresentClients(ports, p.drainLimit())
 	// A switch may be under way. A busy service may always have a program that drains, so that is waited for only once.
-	poll(s.finished, p.drainLimit(), drainPoll, func() bool {
+	s.poll(p.drainLimit(), drainPoll, func() bool {
 		var alone bool
 		p, alone = s.successorCouldServe()
 		return alone
 	})
-	next, err := s.startSuccessor(p, binary, origin)
-	if err != nil {
+	if p == nil {
 		return
 	}
-	defer s.update(s.dismissSuccessor)
-	switch {
-	case s.awaitStandIn(next):
-		s.drainBeside(next)
-	case next.wanted.Err() == nil && p.needsFrozenBuild():
-		// The agent then starts it afresh, from a folder.
-		s.update(func() {
-			s.recordFault(p, api.Program_FAULT_HOST, "runs from memory, where an older supervisor could not check it")
-		})
-		return
-	default:
-		s.drainAlone(next)
+	for gap := maxQuietWait; ; gap *= 2 {
+		for _, front := range fronts {
+			front.Pause()
+		}
+		if s.awaitQuiet(p, ports, stayed) || !time.Now().Before(drainEnds) {
+			break
+		}
+		// A long request is under way. Others are served meanwhile, and the next pause may find none.
+		for _, front := range fronts {
+			front.Resume()
+			front.EndKeepAlive()
+		}
+		wait.Sleep(s.finished, min(gap, time.Until(drainEnds)))
+		s.awaitPresentClients(ports, time.Until(drainEnds))
+		if now, _ := s.successorCouldServe(); now != p {
+			return
+		}
 	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	unchanged := s.isSettled() && maps.Equal(s.fronts, next.fronts) && s.agent == agent && !agent.ended
-	if !unchanged || next.wanted.Err() != nil {
+	unchanged := s.isSettled() && s.serving == p && maps.Equal(s.fronts, fronts) && s.agent == agent && !agent.ended
+	if !unchanged {
 		return
 	}
 	s.handsOverAll = true
 	s.save()
-	if s.leavesAllToASuccessor() {
+	if s.leavesAllToASuccessor() && s.startSuccessor(binary, origin) == nil {
 		os.Exit(0)
 	}
 	s.handsOverAll = false
 	s.save()
-}
-
-// drainBeside leaves new clients to the stand-in, and gives the present ones a whole drain.
-func (s *supervisor) drainBeside(next *successor) {
-	s.eachFront(next, func(front *proxy.Front) {
-		if next.program.uses(front) {
-			front.Yield()
-		}
-	})
-	s.drainAlone(next)
-}
-
-// drainAlone is for the clients that no stand-in takes: those at a former address, and all of them after a rollback to a version
-// that cannot stand in. It looks for a moment without requests, by leaving new clients in the backlog, for as long as one drain lasts.
-func (s *supervisor) drainAlone(next *successor) {
-	ctx, p, ports := next.wanted, next.program, next.ports
-	s.eachFront(next, (*proxy.Front).EndKeepAlive)
-	drainEnds := time.Now().Add(p.drainLimit())
-	stayed := awaitPresentClients(ctx, ports, p.drainLimit())
-	for gap := maxQuietWait; ctx.Err() == nil; gap *= 2 {
-		s.eachFront(next, (*proxy.Front).Pause)
-		if awaitQuiet(ctx, p, ports, stayed) || !time.Now().Before(drainEnds) {
-			return
-		}
-		// A long request is under way. Others are served meanwhile, and the next pause may find none.
-		s.eachFront(next, func(front *proxy.Front) {
-			if !next.standsIn || !p.uses(front) {
-				front.Resume()
-				front.EndKeepAlive()
-			}
-		})
-		wait.Sleep(ctx, min(gap, time.Until(drainEnds)))
-		awaitPresentClients(ctx, ports, time.Until(drainEnds))
-	}
-}
-
-// eachFront changes the fronts for a successor's sake, unless that has been dismissed.
-func (s *supervisor) eachFront(next *successor, change func(*proxy.Front)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.successor == next {
-		for _, front := range next.fronts {
-			change(front)
-		}
-	}
 }
 
 // successorCouldServe returns the serving program if a successor could take over now, and whether that is the only program.
@@ -172,9 +146,9 @@ func (p *program) canBeAdopted() bool {
 }
 
 // awaitPresentClients gives the ports' clients of this moment time to leave, and returns the sockets of those that stay. Others come meanwhile.
-func awaitPresentClients(ctx context.Context, ports map[int]bool, limit time.Duration) (stayed map[uint64]int) {
+func (s *supervisor) awaitPresentClients(ports map[int]bool, limit time.Duration) (stayed map[uint64]int) {
 	stayed, _ = connections()
-	poll(ctx, limit, drainPoll, func() bool {
+	s.poll(limit, drainPoll, func() bool {
 		now, err := connections()
 		maps.DeleteFunc(stayed, func(socket uint64, port int) bool { return !ports[port] || (err == nil && now[socket] == 0) })
 		return len(stayed) == 0
@@ -183,8 +157,8 @@ func awaitPresentClients(ctx context.Context, ports map[int]bool, limit time.Dur
 }
 
 // awaitQuiet waits, for up to maxQuietWait, until this process has no clients but those that have stayed for a whole drain.
-func awaitQuiet(ctx context.Context, p *program, ports map[int]bool, stayed map[uint64]int) (quiet bool) {
-	poll(ctx, maxQuietWait, quietPoll, func() bool {
+func (s *supervisor) awaitQuiet(p *program, ports map[int]bool, stayed map[uint64]int) (quiet bool) {
+	s.poll(maxQuietWait, quietPoll, func() bool {
 		if p.backend != nil {
 			p.backend.CloseIdleConnections()
 		}
@@ -198,8 +172,8 @@ func awaitQuiet(ctx context.Context, p *program, ports map[int]bool, stayed map[
 }
 
 // poll returns once a condition holds, or the limit is up.
-func poll(ctx context.Context, limit, every time.Duration, done func() bool) {
-	ctx, cancel := withRunningTimeout(ctx, limit)
+func (s *supervisor) poll(limit, every time.Duration, done func() bool) {
+	ctx, cancel := withRunningTimeout(s.finished, limit)
 	defer cancel()
 	for !done() && wait.Sleep(ctx, every) {
 	}
@@ -224,4 +198,50 @@ func connections() (map[uint64]int, error) {
 		}
 	}
 	return ports, err
+}
+
+// startSuccessor starts a supervisor that waits for this one to exit. The caller holds mu.
+func (s *supervisor) startSuccessor(binary *os.File, origin string) (err error) {
+	var files []*os.File
+	defer func() { closeAll(files) }()
+	add := func(file *os.File, failure error) {
+		files, err = append(files, file), errors.Join(err, failure)
+	}
+	add(s.listener.File())
+	add(copyOf(lockFD))
+	add(copyOf(runLockFD))
+	for _, front := range s.fronts {
+		add(front.File())
+	}
+	if err != nil {
+		return err
+	}
+	path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), binary.Fd())
+	successor := supervisorCommand(path, s.dir, s.runDir, origin, files[0], files[1], files[2], files[3:])
+	successor.Env, successor.Stderr = append(successor.Env, fmt.Sprint(predecessorEnv, "=", os.Getpid())), os.Stderr
+	return successor.Start()
+}
+
+func copyOf(fd int) (*os.File, error) {
+	fd, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), "lock"), nil
+}
+
+// awaitPredecessor does nothing if an agent has started this supervisor. Otherwise it waits for the one that has, and kills what that
+// leaves besides the programs that it hands over, such as a health command.
+func awaitPredecessor(dir, runDir string) {
+	predecessor, err := strconv.Atoi(os.Getenv(predecessorEnv))
+	if err != nil {
+		return
+	}
+	for os.Getppid() == predecessor {
+		time.Sleep(time.Millisecond)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), sweepWait)
+	defer cancel()
+	left := readRecord(runDir)
+	_ = contain.SweepExcept(ctx, dir, left.Owner, left.spared(dir)...)
 }

@@ -4,14 +4,12 @@ import (
 	"bufio"
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -179,109 +177,6 @@ func TestAHandOverWaitsForARequestThatBeganDuringIt(t *testing.T) {
 	}
 	upload.Close()
 	r.awaitAdoption(p)
-}
-
-// beginUpload begins a request, which goes on until finish is called.
-func (r *rig) beginUpload() (finish func(want string)) {
-	conn := mustDial(r)
-	r.Cleanup(func() { conn.Close() })
-	_ = conn.SetDeadline(time.Now().Add(supervisortest.Patience))
-	in := bufio.NewReader(conn)
-	fmt.Fprint(conn, "POST / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n")
-	if _, err := http.ReadResponse(in, nil); err != nil {
-		r.Fatalf("a long request was not taken: %v", err)
-	}
-	return func(want string) {
-		r.Helper()
-		defer conn.Close()
-		fmt.Fprint(conn, "!")
-		response, err := http.ReadResponse(in, nil)
-		for err == nil && response.StatusCode == http.StatusContinue {
-			response, err = http.ReadResponse(in, nil)
-		}
-		if err != nil {
-			r.Fatalf("a long request got %v", err)
-		}
-		if got, _ := io.ReadAll(response.Body); string(got) != want+"!" {
-			r.Fatalf("a long request got %q", got)
-		}
-	}
-}
-
-// standInPID returns 0 unless a supervisor has a successor that has accepted a client.
-func (r *rig) standInPID(supervisor int) (pid int) {
-	_, port, _ := net.SplitHostPort(r.address)
-	listeners, _ := listSockets(number(r, port), listening)
-	sockets, _ := listSockets(number(r, port), anyState)
-	clients := namesOf(slices.DeleteFunc(sockets, func(s tcpSocket) bool { return namesOf(listeners)[s.name()] }))
-	killEach(r.dir, func(path, _ string) bool {
-		if other := number(r, filepath.Base(path)); other != supervisor {
-			if held, _ := findHeld([]int{other}, clients); len(held) > 0 {
-				pid = r.seen.Note(other)
-			}
-		}
-		return false
-	})
-	return pid
-}
-
-func TestAHandOverCutsNothingIfALongRequestIsAlwaysUnderWay(t *testing.T) {
-	for _, front := range []api.Run_Front{api.Run_FRONT_HTTP, api.Run_FRONT_TCP} {
-		t.Run(front.String(), func(t *testing.T) {
-			r := newRig(t, front)
-			r.run.DrainMs = time.Hour.Milliseconds()
-			p := r.serve(supervisortest.Command("v1"))
-			pid, finish := r.supervisorPID(), r.beginUpload()
-			r.replace(time.Hour)
-			supervisortest.Eventually(r, "the supervisor hands over", func() bool {
-				gone, next := !r.seen.Alive(pid), r.beginUpload()
-				if !gone {
-					next, finish = finish, next
-				}
-				next("v1")
-				return gone
-			})
-			r.awaitAdoption(p)
-			r.serve(supervisortest.Command("v2"))
-			finish("v1") // The successor took it as a stand-in, and still waits for it before it signals the program.
-		})
-	}
-}
-
-func TestASwitchDuringAHandOverCutsNothing(t *testing.T) {
-	r := newRig(t, api.Run_FRONT_HTTP)
-	r.run.DrainMs = time.Hour.Milliseconds()
-	old := r.serve(supervisortest.Command("v1"))
-	pid, standIn := r.supervisorPID(), 0
-	uploads := []func(string){r.beginUpload()}
-	r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_HandOver{}})
-	supervisortest.Eventually(r, "a successor stands in", func() bool {
-		uploads = append(uploads, r.beginUpload())
-		standIn = r.standInPID(pid)
-		return standIn != 0
-	})
-	idle := mustDial(r)
-	defer idle.Close()
-	r.expect("/", "v1") // So that has been accepted.
-
-	r.serve(supervisortest.Command("v2"))
-	supervisortest.Eventually(r, "the stand-in has left the socket", func() bool {
-		_, err := os.Stat(fmt.Sprint("/proc/", standIn, "/fd/", runLockFD, "/", recordName))
-		return err != nil
-	})
-	r.expect("/", "v2")
-	for _, finish := range uploads {
-		finish("v1")
-	}
-	supervisortest.Eventually(r, "the old program has drained", func() bool { return !r.seen.Alive(int(old.Pid)) })
-	if _, got := r.ask(idle, "/"); got != "v2" {
-		t.Errorf("a client that had connected before the switch got %q", got)
-	}
-	idle.Close()
-	supervisortest.Eventually(r, "the stand-in has exited", func() bool { return !r.seen.Alive(standIn) })
-	if !r.seen.Alive(pid) {
-		t.Error("the supervisor has gone")
-	}
 }
 
 func TestASupervisorDoesNotHandOverWhileItHasAnotherProgram(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -164,11 +163,9 @@ func (s *supervisor) noteAwake(now time.Duration) {
 	s.awakeAt = now
 }
 
-// stayAwake calls noteAwake often enough that only a freeze makes a gap. The same wake-up serves to review the footprint.
+// stayAwake calls noteAwake often enough that only a freeze makes a gap.
 func (s *supervisor) stayAwake() {
-	footprint := footprint{at: s.now(), used: processorTime(), set: setFootprint}
 	for wait.Sleep(s.finished, awakeEvery) {
-		footprint.review(s.now(), processorTime())
 		s.mu.Lock()
 		s.noteAwake(s.now())
 		s.mu.Unlock()
@@ -206,7 +203,7 @@ func (s *supervisor) checksFor(p *program) (checks []health.Check) {
 
 // check runs the program's checks once, within one timeout for them all. If none fails and one cannot be made, the error is a notMade.
 func (s *supervisor) check(ctx context.Context, p *program) (skipped error) {
-	ctx, cancel := withPausableTimeout(ctx, fleet.Millis(p.run.GetHealth().GetTimeoutMs()), p.preparesCheck)
+	ctx, cancel := withRunningTimeout(ctx, fleet.Millis(p.run.GetHealth().GetTimeoutMs()))
 	defer cancel()
 	began, refusals := s.now(), contain.Refusals(p.process.container)
 	for _, check := range s.checksFor(p) {
@@ -243,20 +240,12 @@ func (s *supervisor) check(ctx context.Context, p *program) (skipped error) {
 	return skipped
 }
 
-// preparesCheck reports whether the health command is still being contained and started. On a busy host that takes longer than the
-// command itself, and says nothing about the program.
-func (p *program) preparesCheck() bool { return p.unstartedChecks.Load() > 0 }
-
 func (s *supervisor) runHealthCommand(ctx context.Context, p *program, args []string) error {
-	p.unstartedChecks.Add(1)
-	prepared := sync.OnceFunc(func() { p.unstartedChecks.Add(-1) })
-	defer prepared()
 	command, err := s.startBeside(p, p.template.command(args))
 	if err != nil {
 		return hostError{fmt.Errorf("the health command %w", err)}
 	}
 	defer command.killWithin(ctx)
-	defer context.AfterFunc(command.started, prepared)()
 	if !wait.For(ctx, command.exited.Done()) {
 		return ctx.Err()
 	}

@@ -8,9 +8,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/mountview"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
@@ -24,6 +25,18 @@ var purgedFolders = []string{"etc/fleetwave", "var/lib/fleetwave/agent", "var/li
 	"var/lib/fleetwave/relay", "var/lib/fleetwave/store"}
 
 const keptLinks = "var/lib/fleetwave/kept"
+
+// sweptPaths match what a running role may delete in its data folder, by the file that marks a folder as that role's.
+// A store deletes the files in logs, but not those in a folder there.
+var sweptPaths = map[string]*regexp.Regexp{
+	"agent.lock":      regexp.MustCompile(`^(agents|memory)/|` + cachedBuilds),
+	"builder.lock":    regexp.MustCompile(`^(build-tmp|services)/`),
+	"fleetwave-store": regexp.MustCompile(`^logs/$|` + cachedBuilds),
+	"raft/log.db":     regexp.MustCompile(`^raft/(damaged|snapshots)/`),
+}
+
+// cachedBuilds matches a cache of builds, and the only names that it deletes.
+const cachedBuilds = `^builds/($|[0-9a-f]{64}(\.mirror)?/|trash-[A-Z2-7]{26,}/)`
 
 // keepFromPurge records a folder that a purge of the package might otherwise delete. The folder need not exist yet.
 // If it does, a disk that takes no record is no error: to stop the service would not make its files any safer.
@@ -42,7 +55,7 @@ func keepFromPurge(dir string) error {
 // onThisMachine returns the real path of one of the package's folders, which need not exist.
 func onThisMachine(name string) string {
 	path := filepath.Join(machineRoot, name)
-	resolved, _ := mountview.FollowTrustedLinks(path)
+	resolved, _ := contain.FollowTrustedLinks(path)
 	return cmp.Or(resolved, path)
 }
 
@@ -70,4 +83,24 @@ func recordKept(dir string) error {
 	return nil
 }
 
+// refuseSwept returns an error if a role on this machine may delete a folder in its ordinary work.
+func refuseSwept(dir string) error {
+	for above := filepath.Dir(dir); ; above = filepath.Dir(above) {
+		within, _ := filepath.Rel(above, dir)
+		for name, swept := range sweptPaths {
+			if mark := filepath.Join(above, name); swept.MatchString(within+"/") && isFile(mark) {
+				return fmt.Errorf("%s is where Fleetwave deletes what it does not need, to judge by %s: choose another folder, and move any files there", dir, mark)
+			}
+		}
+		if above == filepath.Dir(above) {
+			return nil
+		}
+	}
+}
+
 func isWithin(path, folder string) bool { return strings.HasPrefix(path+"/", folder+"/") }
+
+func isFile(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode().IsRegular()
+}

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/starter"
 )
 
 // onMachine moves the package's folders under a temporary one, and makes these files there.
@@ -29,7 +28,7 @@ func onMachine(t *testing.T, files ...string) (root string) {
 
 func prepareAbsolute(dir string) error {
 	p := newProgram(&api.StartProgram{DataDir: dir, Release: &api.Release{Run: &api.Run{Data: dir}}}, 0)
-	p.template = spec{Spec: starter.Spec{User: &syscall.Credential{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}}, filledIn: map[string]string{}}
+	p.template = spec{User: &syscall.Credential{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}, filledIn: map[string]string{}}
 	return p.prepareData()
 }
 
@@ -106,9 +105,4 @@ func TestAFolderThatIsInUseNeedsNoRecordForItsProgramToStart(t *testing.T) {
 	if err := prepareAbsolute(filepath.Join(root, data, "services/new")); err == nil {
 		t.Error("a folder was made where a purge would delete it")
 	}
-}
-
-func isFile(path string) bool {
-	info, err := os.Lstat(path)
-	return err == nil && info.Mode().IsRegular()
 }

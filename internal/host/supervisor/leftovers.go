@@ -14,8 +14,6 @@ import (
 // signalSpread is how much later than the command the init may learn of a stop signal that was sent to both.
 const signalSpread = 200 * time.Millisecond
 
-const everyOtherProcess = -1
-
 // leftovers says how an init treats the processes that outlast the command.
 type leftovers struct {
 	StopSignal syscall.Signal
@@ -26,6 +24,7 @@ type leftovers struct {
 // await is called by the init once the command has ended. Stopped has the init's own stop signals. After one of those the supervisor
 // decides how long to wait. Otherwise the command has crashed, and the wait is one drain, since only its end tells the supervisor so.
 func (l *leftovers) await(stopped <-chan os.Signal) {
+	const everyOtherProcess = -1
 	signalRest, giveUp := time.After(signalSpread), time.After(l.Drain)
 	for unix.Kill(everyOtherProcess, 0) != unix.ESRCH {
 		select {
@@ -41,14 +40,4 @@ func (l *leftovers) await(stopped <-chan os.Signal) {
 		case <-time.After(emptyPoll):
 		}
 	}
-}
-
-// awaitOnlyInit is called by the init, and reports whether the container's other processes have exited by themselves within a time.
-func awaitOnlyInit(limit time.Duration) bool {
-	for began := time.Now(); unix.Kill(everyOtherProcess, 0) != unix.ESRCH; time.Sleep(emptyPoll) {
-		if time.Since(began) > limit {
-			return false
-		}
-	}
-	return true
 }

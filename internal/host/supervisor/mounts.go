@@ -7,12 +7,11 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/mountview"
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/starter"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 const (
+	passwdPath = "/etc/passwd"
 	// remountEvery is how long a container may go on seeing a file that the host has replaced. A mount that has gone is noticed at once.
 	remountEvery = time.Second
 	// minRemountGap bounds the work that a program can cause by changing its own mounts.
@@ -42,7 +41,7 @@ func (s *supervisor) keepFilesMounted(p *program) {
 }
 
 // openView returns nil if the program has no view of its own, or has exited.
-func (p *program) openView(ctx context.Context) *mountview.View {
+func (p *program) openView(ctx context.Context) *contain.View {
 	if !wait.For(ctx, p.process.started.Done()) {
 		return nil
 	}
@@ -50,7 +49,7 @@ func (p *program) openView(ctx context.Context) *mountview.View {
 	if p.inContainer() {
 		pid = contain.EldestChild(pid) // The container's init, which the program cannot move.
 	}
-	view, err := mountview.OpenView(pid)
+	view, err := contain.OpenView(pid)
 	if err != nil {
 		return nil
 	}
@@ -61,9 +60,9 @@ func (p *program) openView(ctx context.Context) *mountview.View {
 	return view
 }
 
-func (p *program) remount(view *mountview.View) (err error) {
+func (p *program) remount(view *contain.View) (err error) {
 	if p.template.Container == nil {
-		return view.AppendAgain(starter.PasswdPath, p.template.Passwd)
+		return view.AppendAgain(passwdPath, p.template.Passwd)
 	}
 	for _, m := range p.template.Container.HostPaths() {
 		if failure := view.MountAgain(m.Path, m.Writable); failure != nil {

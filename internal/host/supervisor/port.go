@@ -18,7 +18,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/proxy"
-	"github.com/fleetwave/fleetwave/internal/support/proc"
 )
 
 // A program binds its $PORT some time after the supervisor has chosen it, so another process could take it first. Three things
@@ -68,9 +67,10 @@ func (c *claims) reservePort(fixed uint32) (*port, error) {
 type portRange struct{ first, last int }
 
 // outgoingPorts returns the range from which the kernel takes the ports of outgoing connections. Busy servers often widen it.
-func outgoingPorts() portRange {
-	ends := proc.Sysctl("net.ipv4.ip_local_port_range", 2)
-	return portRange{first: ends[0], last: ends[1]}
+func outgoingPorts() (r portRange) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	_, _ = fmt.Sscan(string(text), &r.first, &r.last)
+	return r
 }
 
 // drawPort returns a port from a range, and one above the outgoing range if there are enough of those. Within that, connect(2) takes every

@@ -16,13 +16,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/prometheus/procfs"
-
-	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/starter"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
-	"github.com/fleetwave/fleetwave/internal/support/proc"
 	"github.com/fleetwave/fleetwave/internal/support/tail"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -77,22 +72,22 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 		theirOutput = both
 	}
 
-	cmd := starterCommand(s, theirOutput, socket, theirControl)
-	release, err := addContainerFiles(cmd, s.Container)
+	starter := starterCommand(theirOutput, socket, theirControl)
+	release, err := addContainerFiles(starter, s.Container)
 	if err != nil {
 		control.Close()
 		output.Close()
 		return nil, fmt.Errorf("was not started: %w", err)
 	}
 	defer release()
-	container, err := containers.Start(cmd)
+	container, err := containers.Start(starter)
 	if err != nil {
 		control.Close()
 		output.Close()
 		return nil, fmt.Errorf("was not started: %w", err)
 	}
 
-	p := &process{pid: cmd.Process.Pid, container: container, outputName: outputName, output: tail.Buffer{MaxBytes: tailBytes}}
+	p := &process{pid: starter.Process.Pid, container: container, outputName: outputName, output: tail.Buffer{MaxBytes: tailBytes}}
 	p.refusals = contain.Refusals(container)
 	// The starter waits for its spec, so it starts nothing that is not contained, limited and tethered.
 	if p.limiter, err = contain.Limit(container, p.pid, s.Limits); err == nil {
@@ -103,7 +98,7 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 	}
 	if err != nil {
 		_ = container.Stop(context.Background())
-		_ = cmd.Wait()
+		_ = starter.Wait()
 		control.Close()
 		output.Close()
 		return nil, fmt.Errorf("was not started: %w", err)
@@ -113,9 +108,9 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 	p.started, markStarted = context.WithCancel(context.Background())
 	p.exited, markExited = context.WithCancel(context.Background())
 	p.pipe = passOn(io.MultiWriter(&p.output, log), output, s.secrets)
-	s.Inherits, s.PermitMargin = socket != nil, fleet.PermitMargin
+	s.Inherits = socket != nil
 	go func() {
-		p.err = awaitExit(cmd.Process, control, s, markStarted)
+		p.err = awaitExit(starter.Process, control, s, markStarted)
 		markExited()
 	}()
 	return p, nil
@@ -129,19 +124,15 @@ func controlPair() (ours, theirs *os.File, err error) {
 	return os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "control"), nil
 }
 
-func starterCommand(s spec, output, socket, control *os.File) *exec.Cmd {
-	step := "launch"
-	if s.Container != nil {
-		step = "enter"
-	}
+func starterCommand(output, socket, control *os.File) *exec.Cmd {
 	return &exec.Cmd{
 		Path:        selfPath,
-		Args:        []string{"fleetwave", "supervisor", step},
+		Args:        []string{"fleetwave", "supervisor", "launch"},
 		Env:         []string{"GOMAXPROCS=1"},
 		Stdin:       os.Stdin,
 		Stdout:      output,
 		Stderr:      output,
-		ExtraFiles:  []*os.File{starter.ListenFD - 3: socket, starter.ControlFD - 3: control},
+		ExtraFiles:  []*os.File{listenFD - 3: socket, controlFD - 3: control},
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
 	}
 }
@@ -151,14 +142,14 @@ func starterCommand(s spec, output, socket, control *os.File) *exec.Cmd {
 func awaitExit(child *os.Process, control *os.File, s spec, started func()) error {
 	send := json.NewEncoder(control).Encode
 	_ = send(s)
-	var last starter.Status
+	var last starterStatus
 	executing := false
 	for in := json.NewDecoder(control); in.Decode(&last) == nil; {
 		switch {
 		case last.Entering && s.Container != nil:
 			_ = send(s.inside())
 		case last.NeedsPermit:
-			ends := s.RenewPermit()
+			ends := s.renewPermit()
 			s.PermitEnds = cmp.Or(ends, s.PermitEnds)
 			_ = send(ends)
 		case last.Executing:
@@ -198,8 +189,10 @@ func awaitExit(child *os.Process, control *os.File, s spec, started func()) erro
 }
 
 func hasMemory(pid int) bool {
-	sizes, _ := proc.Of(pid, procfs.Proc.Statm)
-	return sizes.Size > 0
+	var pages int
+	sizes, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	_, _ = fmt.Sscan(string(sizes), &pages)
+	return pages > 0
 }
 
 // exitError says how the process ended, and quotes the line of its output that best explains that, and its last line.

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,7 +23,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/health"
 	"github.com/fleetwave/fleetwave/internal/host/proxy"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
-	"github.com/fleetwave/fleetwave/internal/support/proc"
 )
 
 // A program is one start of one release.
@@ -62,7 +60,6 @@ type program struct {
 	status             *api.Program
 	failures           uint32 // how many checks in a row have failed
 	passedAt           time.Duration
-	unstartedChecks    atomic.Int32  // see preparesCheck; it needs no lock
 	checkTook          time.Duration // how long the last check that did not fail took
 	healthySince       time.Duration
 	outlivesSupervisor bool // it is in the record, and free of its tether
@@ -104,10 +101,6 @@ func (s *supervisor) run(p *program) {
 		if err := s.awaitStart(ctx, p); err != nil {
 			return err
 		}
-		if p.run.GetOnce() { // It is never ready, and has until it exits or is told to stop.
-			<-ctx.Done()
-			return ctx.Err()
-		}
 		return s.awaitReady(ctx, p)
 	})
 }
@@ -123,12 +116,9 @@ func (s *supervisor) follow(p *program, awaitReady func(context.Context) error) 
 		s.monitor(ctx, p)
 	}
 
-	switch done := p.run.GetOnce() && p.awaitDone(); {
+	switch {
 	case p.wanted.Err() != nil:
 		s.drain(p)
-	case done:
-		s.logf(p, "is done")
-		s.update(func() { p.status.Done = true })
 	case p.process.exited.Err() != nil:
 		s.fail(p, api.Program_FAULT_CRASHED, p.exitError())
 		if fleet.KeepsData(p.run) && !contain.IsEmpty(p.process.container) {
@@ -141,18 +131,10 @@ func (s *supervisor) follow(p *program, awaitReady func(context.Context) error) 
 	}
 }
 
-// awaitDone reports whether a command has exited with 0, and the processes that it left have followed within one drain. Until then they
-// may be doing its work, and get no signal.
-func (p *program) awaitDone() bool {
-	ctx, cancel := withRunningTimeout(p.wanted, p.drainLimit())
-	defer cancel()
-	return p.process.exited.Err() != nil && p.process.err == nil && p.process.awaitGone(ctx)
-}
-
 // launch starts the program's process. Any error but an invalid image is the host's fault.
 func (s *supervisor) launch(p *program) (err error) {
 	env := map[string]string{"PATH": os.Getenv("PATH")}
-	p.locateBuild()
+	p.template.Dir = p.order.GetDir()
 	if p.inContainer() {
 		err = s.prepareContainer(p, env)
 	} else {
@@ -224,11 +206,8 @@ func (s *supervisor) launch(p *program) (err error) {
 	if p.inContainer() && fleet.KeepsData(p.run) {
 		command.Leftovers = &leftovers{StopSignal: p.stopSignal(), MainFirst: p.run.GetSignalMainFirst(), Drain: p.drainLimit()}
 	}
-	if p.inContainer() && p.run.GetOnce() {
-		command.RestEndsWithin = p.drainLimit()
-	}
 	command.PermitEnds = time.Duration(p.order.GetByNs())
-	command.RenewPermit = func() time.Duration { return s.awaitPermit(p.wanted, p) }
+	command.renewPermit = func() time.Duration { return s.awaitPermit(p.wanted, p) }
 	if p.process, err = startProcess(s.containers, command, socket, s.log); err != nil {
 		return err
 	}
@@ -283,14 +262,14 @@ func (s *supervisor) hostCause(p *program, cause error) error {
 	}
 	var disk unix.Statfs_t
 	if strings.Contains(strings.ToLower(p.process.output.String()), syscall.ENOSPC.Error()) &&
-		unix.Statfs(cmp.Or(p.order.GetDir(), s.dir), &disk) == nil && disk.Bavail == 0 {
+		unix.Statfs(p.template.Dir, &disk) == nil && disk.Bavail == 0 {
 		return fmt.Errorf("the disk is full, and it %w", cause)
 	}
 	if shortage := s.shortageSince(p, p.process.refusals); shortage != nil {
 		return hostError{fmt.Errorf("%w, and it %w", shortage, cause)}
 	}
-	load, _ := os.ReadFile("/proc/loadavg") // procfs leaves out its count of threads.
-	if outOfThreads(string(load), pidMax()) {
+	load, _ := os.ReadFile("/proc/loadavg")
+	if limit, _ := os.ReadFile("/proc/sys/kernel/pid_max"); outOfThreads(string(load), string(limit)) {
 		err := fmt.Errorf("the host is out of threads (kernel.pid_max), and it %w", cause)
 		if !slices.ContainsFunc(s.containersOfRelease(p), func(c contain.Container) bool { return len(c.Processes()) > 0 }) {
 			return hostError{err} // None of those threads is the release's.
@@ -313,7 +292,8 @@ func (s *supervisor) shortageSince(p *program, refusals int) error {
 // usedUp names a limit on threads that the program's release has used up by itself, or returns "".
 func (s *supervisor) usedUp(p *program) string {
 	containers := s.containersOfRelease(p)
-	if limit := pidMax(); limit > 0 && contain.Threads(containers) >= limit/2 {
+	text, _ := os.ReadFile("/proc/sys/kernel/pid_max")
+	if limit, _ := strconv.Atoi(strings.TrimSpace(string(text))); limit > 0 && contain.Threads(containers) >= limit/2 {
 		return "kernel.pid_max"
 	}
 	return contain.UsedUp(containers)
@@ -331,14 +311,13 @@ func (s *supervisor) containersOfRelease(p *program) (containers []contain.Conta
 	return containers
 }
 
-func pidMax() int { return proc.Sysctl("kernel.pid_max", 1)[0] }
-
 // outOfThreads reports whether the machine has used nine tenths of its process ids. If there are more threads than the
 // limit, the limit belongs to a container and the count to the whole machine, so they cannot be compared.
-func outOfThreads(loadavg string, limit int) bool {
-	var threads int
+func outOfThreads(loadavg, pidMax string) bool {
+	var threads, limit int
 	_, counts, _ := strings.Cut(loadavg, "/")
 	_, _ = fmt.Sscan(counts, &threads)
+	_, _ = fmt.Sscan(pidMax, &limit)
 	return threads > limit-limit/10 && threads <= limit
 }
 

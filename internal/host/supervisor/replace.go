@@ -84,8 +84,7 @@ func ReplaceByOrigin(ctx context.Context, parent string, withdrawn func(origin s
 // run spares a supervisor that has not answered its client, since nobody else has its sockets yet.
 func (r replacement) run(ctx context.Context) {
 	began, nextAsk := time.Now(), r.askAfter
-	asked := map[string]time.Time{} // when each folder's supervisor was first asked, if it could have complied ever since
-	serving := map[string]uint64{}  // the program that it had then
+	asked := map[string]time.Time{} // when each folder's supervisor was first asked while it could have complied
 	for spared := true; spared; spared = spared && wait.Sleep(ctx, troubleLasts/5) {
 		spared = false
 		age := time.Since(began)
@@ -98,10 +97,6 @@ func (r replacement) run(ctx context.Context) {
 				return false
 			}
 			p := settledProgram(dir)
-			if p == nil || p.Id != serving[dir] {
-				delete(asked, dir) // A switch ends an attempt, and the next needs a drain of its own.
-			}
-			serving[dir] = p.GetId()
 			if ask {
 				askToHandOver(dir)
 			}

@@ -23,7 +23,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/proxy"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/starter"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
@@ -32,7 +31,7 @@ func TestMain(m *testing.M) {
 	supervisortest.RunProgram()
 	if len(os.Args) > 1 && os.Args[1] == "supervisor" {
 		// The starter is in the build's folder by then.
-		starter.BeforeExec = func(step string) {
+		beforeExec = func(step string) {
 			if _, err := os.Stat("die"); err == nil {
 				panic("out of threads")
 			}

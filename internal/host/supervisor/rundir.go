@@ -45,7 +45,7 @@ func FoldersIn(parent string) (dirs []string) {
 	}
 	runDirs, _ := filepath.Glob(filepath.Join(filepath.Dir(runDirOf(parent)), "*"))
 	for _, runDir := range slices.DeleteFunc(runDirs, func(path string) bool { return !isOwnFolder(path) }) {
-		if dir := recordedDir(runDir); filepath.Dir(dir) == parent && runDirOf(dir) == runDir {
+		if dir := readRecord(runDir).Dir; filepath.Dir(dir) == parent && runDirOf(dir) == runDir {
 			dirs = append(dirs, dir)
 		}
 	}
@@ -54,7 +54,7 @@ func FoldersIn(parent string) (dirs []string) {
 
 // A record is what a supervisor leaves for its successor, in case it is killed.
 type record struct {
-	Dir     string // the service's folder; recordedDir needs it to come first
+	Dir     string // the service's folder
 	Owner   contain.Owner
 	Fronts  []frontRecord
 	Serving *programRecord `json:",omitempty"`
@@ -99,21 +99,6 @@ func readRecord(runDir string) *record {
 		return new(record)
 	}
 	return r
-}
-
-// recordedDir reads no further than a record's Dir. A machine with many agents has thousands of records.
-func recordedDir(runDir string) string {
-	file, err := os.Open(filepath.Join(runDir, recordName))
-	if err != nil {
-		return ""
-	}
-	defer file.Close()
-	var token json.Token
-	for in, left := json.NewDecoder(file), 3; left > 0; left-- { // a brace, a key and its value
-		token, _ = in.Token()
-	}
-	dir, _ := token.(string)
-	return dir
 }
 
 // write needs no sync, since the folder is in memory.

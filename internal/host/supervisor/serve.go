@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"strconv"
 	"syscall"
 	"time"
@@ -19,7 +20,6 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/proxy"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/starter"
 	"github.com/fleetwave/fleetwave/internal/support/filelock"
 )
 
@@ -40,6 +40,10 @@ const (
 	acceptPause      = 20 * time.Millisecond
 )
 
+// gcPercent lets the heap reach 16 MB before it is collected. The http front keeps little and discards much, so with
+// Go's default it would collect dozens of times a second.
+const gcPercent = 400
+
 // openRuntime is where tests choose how programs are contained.
 var openRuntime = contain.Open
 
@@ -50,9 +54,7 @@ func Main(args []string) int {
 	case len(args) == 2 && args[0] == "serve":
 		err = serve(args[1])
 	case len(args) == 1 && args[0] == "launch":
-		return starter.Main()
-	case len(args) == 1 && args[0] == "enter":
-		return enterMain()
+		return starterMain()
 	case len(args) == 2 && args[0] == "socket":
 		err = makeSocket(args[1])
 	case len(args) == 1 && args[0] == "init":
@@ -88,15 +90,11 @@ func serve(dir string) error {
 	terminated := make(chan os.Signal, 1)
 	signal.Notify(terminated, syscall.SIGTERM, syscall.SIGINT)
 
+	debug.SetGCPercent(gcPercent)
+	awaitPredecessor(dir, os.Getenv(runDirEnv))
 	s := newSupervisor(dir)
-	s.runDir = os.Getenv(runDirEnv)
-	if dismissed := s.standIn(); dismissed {
-		listener.Close()
-		closeAll(append(fronts, os.NewFile(lockFD, "lock"), os.NewFile(runLockFD, "lock")))
-		s.standDown()
-		return nil
-	}
-	s.containers, s.owner = openRuntime(dir), contain.OwnerOf(dir)
+	s.containers = openRuntime(dir)
+	s.runDir, s.owner = os.Getenv(runDirEnv), contain.OwnerOf(dir)
 	s.folder, s.listener = s.owner, listener.(*net.UnixListener)
 	secretsDirs, err := s.adopt(fronts)
 	if err != nil {
@@ -124,7 +122,7 @@ func serve(dir string) error {
 			}
 			return nil
 		case <-terminated:
-			s.update(s.shutDownAfterLead)
+			s.update(s.shutDown)
 		case <-folderCheck.C:
 			s.restoreRunFolder()
 			s.checkFolder()

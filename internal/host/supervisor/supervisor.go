@@ -53,7 +53,6 @@ type supervisor struct {
 	// listener is the one that this process has inherited, and handingOver is held during an attempt to pass that on.
 	listener    *net.UnixListener
 	handingOver sync.Mutex
-	stood       standIn
 
 	// mu guards the fields below, and every program's status. Nothing that can wait for a disk or a peer is done under
 	// it.
@@ -68,8 +67,6 @@ type supervisor struct {
 	thawedAt time.Duration // when the last freeze ended
 	killedAt time.Time     // when a program was last killed at the end of its drain
 	exiting  bool
-	// successor is set during an attempt to hand over.
-	successor *successor
 	// handsOverAll is set just before a hand-over, which leaves the successor every draining program.
 	handsOverAll bool
 	// leaving is set if the supervisor exits with nothing left to run, and not because the host is being drained.
@@ -117,11 +114,7 @@ func (s *supervisor) execute(order *api.SupervisorOrder) {
 		go s.handOver(s.agent, o.HandOver)
 	case *api.SupervisorOrder_Exit:
 		s.leaving = len(s.programs) == 0
-		s.shutDownAfterLead()
-	case *api.SupervisorOrder_AnnounceStop:
-		s.announceStop(s.find(o.AnnounceStop))
-	case *api.SupervisorOrder_CancelStop:
-		s.cancelStop(s.find(o.CancelStop))
+		s.shutDown()
 	}
 }
 
@@ -204,7 +197,6 @@ func (s *supervisor) openFronts(p *program) (err error) {
 	}
 	s.closeFrontsOnFixedPorts(p)
 	if s.serving == nil {
-		s.router.Advertise(p.run)
 		p.setFrontKinds()
 	}
 	return nil
@@ -482,7 +474,6 @@ func (s *supervisor) update(change func()) {
 }
 
 func (s *supervisor) notifyAgent() {
-	s.showReadiness()
 	if s.agent != nil {
 		wait.Nudge(s.agent.changed)
 	}
@@ -493,7 +484,7 @@ func (s *supervisor) state() *api.SupervisorState {
 	s.noteAwake(now)
 	state := &api.SupervisorState{
 		Version: protocolVersion, FleetwaveVersion: Version, AtNs: int64(now), Traffic: s.meters.read(now), Exiting: s.exiting,
-		HasKilled: s.hasKilled(), RunsFrozen: true, Advertises: true,
+		HasKilled: s.hasKilled(),
 	}
 	for _, p := range s.programs {
 		status := proto.CloneOf(p.status)
@@ -518,11 +509,6 @@ const minLateness = 20 * time.Millisecond
 // host that was frozen or starved of CPU would find every timeout expired, and blame the program. The timeout is slept
 // in ten slices. A slice that ends very late is repeated, up to a hundred times in all.
 func withRunningTimeout(parent context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
-	return withPausableTimeout(parent, limit, func() bool { return false })
-}
-
-// withPausableTimeout is withRunningTimeout that also repeats a slice which ends during a pause.
-func withPausableTimeout(parent context.Context, limit time.Duration, paused func() bool) (context.Context, context.CancelFunc) {
 	const slices, maxExcused = 10, 100
 	ctx, cancel := context.WithCancelCause(parent)
 	go func() {
@@ -532,8 +518,7 @@ func withPausableTimeout(parent context.Context, limit time.Duration, paused fun
 			if !wait.Sleep(ctx, slice) {
 				return
 			}
-			late := clock.Boot()-began-slice > max(slice/2, minLateness)
-			if (late || paused()) && excused < maxExcused {
+			if late := clock.Boot() - began - slice; late > max(slice/2, minLateness) && excused < maxExcused {
 				excused++
 			} else {
 				left--

@@ -54,7 +54,7 @@ func TestAStarterThatDiesIsTheHostsFault(t *testing.T) {
 
 func TestAHostOutOfThreadsIsRecognised(t *testing.T) {
 	for threads, want := range map[int]bool{2555: false, 32400: true, 90000: false} {
-		if outOfThreads(fmt.Sprintf("743.52 471.91 231.78 16/%d 31069\n", threads), 32768) != want {
+		if outOfThreads(fmt.Sprintf("743.52 471.91 231.78 16/%d 31069\n", threads), "32768\n") != want {
 			t.Errorf("with %d threads, want %v", threads, want)
 		}
 	}

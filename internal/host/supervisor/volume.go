@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/mountview"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
@@ -33,7 +33,7 @@ func findVolume(path, volumesDir string) (string, error) {
 	if _, err := os.Stat(link); err != nil {
 		return "", fmt.Errorf("%w; if the service's data is gone for good, remove that link", err)
 	}
-	folder, err := mountview.FollowTrustedLinks(link)
+	folder, err := contain.FollowTrustedLinks(link)
 	return filepath.Join(folder, filepath.Base(path)), err
 }
 

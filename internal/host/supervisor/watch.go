@@ -3,13 +3,12 @@ package supervisor
 import (
 	"fmt"
 	"os"
-	"slices"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
-
-	"github.com/prometheus/procfs"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -88,20 +87,17 @@ func kill(dir string) {
 
 // killEach kills each supervisor whose folder begins with a prefix, and whose path in /proc matches.
 func killEach(prefix string, matches func(path, dir string) bool) {
-	command := []string{"fleetwave", "supervisor", "serve"}
-	all, _ := procfs.AllProcs()
-	for _, p := range all {
-		args, _ := p.CmdLine()
-		if len(args) != len(command)+1 || !slices.Equal(args[:len(command)], command) {
-			continue
-		}
-		path, dir := fmt.Sprint("/proc/", p.PID), args[len(command)]
-		if !strings.HasPrefix(dir, prefix) {
+	processes, _ := filepath.Glob("/proc/[0-9]*")
+	for _, path := range processes {
+		line, _ := os.ReadFile(path + "/cmdline")
+		dir, ok := strings.CutPrefix(strings.TrimSuffix(string(line), "\x00"), "fleetwave\x00supervisor\x00serve\x00")
+		if !ok || !strings.HasPrefix(dir, prefix) {
 			continue
 		}
 		// The process handle is taken before the check, so that the signal cannot reach a later process with the same
 		// id.
-		process, _ := os.FindProcess(p.PID)
+		pid, _ := strconv.Atoi(filepath.Base(path))
+		process, _ := os.FindProcess(pid)
 		if matches(path, dir) {
 			_ = process.Kill()
 		}

@@ -6,7 +6,6 @@ package branch
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -29,40 +28,8 @@ type Plan struct {
 	// commit first merged the plan, and numbers are those of the files in which its change has landed.
 	commit  *Commit
 	numbers []int
-	// amends lists the plans with which its commit conflicts.
+	// amends lists the culprits with which its commit conflicts.
 	amends []*Plan
-	// needs is an earlier plan that this one cannot do without, or nil. Git sees that, unless the change's Needs is set.
-	needs *Plan
-}
-
-// A commit that needs another needs one of the needReach before it. Git misses one need in hiddenNeedOneIn.
-const needReach, hiddenNeedOneIn = 20, 5
-
-// drawNeeds has a share of the plans need another. None is needed twice, since the two that needed it would conflict with each other.
-func drawNeeds(plans []*Plan, percent float64, random *rand.Rand) {
-	needed := map[*Plan]bool{}
-	for i, p := range plans {
-		earlier := slices.DeleteFunc(slices.Clone(plans[max(0, i-needReach):i]), func(other *Plan) bool { return needed[other] })
-		if len(earlier) == 0 || 100*random.Float64() >= percent {
-			continue
-		}
-		p.needs = earlier[random.IntN(len(earlier))]
-		if needed[p.needs] = true; random.IntN(hiddenNeedOneIn) == 0 {
-			p.Needs = p.needs.Position
-		}
-	}
-}
-
-// needed lists the plans that a merged one cannot do without.
-func (p *Plan) needed() []*Plan {
-	if p.Needs == 0 {
-		return p.amends
-	}
-	return append(slices.Clip(p.amends), p.needs)
-}
-
-func (p *Plan) needsAFault() bool {
-	return slices.ContainsFunc(p.needed(), func(other *Plan) bool { return other.Fault != nil || other.needsAFault() })
 }
 
 // Plans returns the commits of a step. Before is the payload that the first follows, and next makes each one after it.
@@ -84,7 +51,6 @@ func Plans(s *scenario.Scenario, step int, before program.Payload, next func(sce
 		}
 		plans = append(plans, p)
 	}
-	drawNeeds(plans, spec.NeedsPercent, s.Rand("needs", step))
 	return plans
 }
 
@@ -129,15 +95,6 @@ type Branch struct {
 // Commit returns the commit with an ID, or nil.
 func (b *Branch) Commit(id string) *Commit { return b.byID[id] }
 
-// Between lists the commits after one and before another, oldest first.
-func (b *Branch) Between(first, last string) (ids []string) {
-	for c := b.Commit(last).parent; c != nil && c.Commit != first; c = c.parent {
-		ids = append(ids, c.Commit)
-	}
-	slices.Reverse(ids)
-	return ids
-}
-
 // Head returns the last commit, or an empty one if there is none.
 func (b *Branch) Head() *Commit {
 	if len(b.Commits) == 0 {
@@ -174,9 +131,7 @@ func (b *Branch) Compose(plan *Plan) program.Tree {
 	}
 	if plan != nil {
 		own := plan.Change
-		if own.Number = number + 1; own.Needs != 0 && !plan.needs.isIn(tree) {
-			own.Needs = 0 // That has been reverted, so the author has had to do without it.
-		}
+		own.Number = number + 1
 		tree = append(tree, &own)
 	}
 
@@ -204,19 +159,15 @@ func (b *Branch) hasLandedAgain(id string) bool {
 	})
 }
 
-// conflictsOf lists the plans whose lines a plan changes, if it is merged now.
-func (b *Branch) conflictsOf(plan *Plan) (others []*Plan) {
-	if plan == nil {
-		return nil
-	}
+// conflictsOf lists the culprits whose lines a plan changes, if it is merged now.
+func (b *Branch) conflictsOf(plan *Plan) (culprits []*Plan) {
 	for _, p := range b.plans {
-		followsCulprit := p.Fault != nil && p.Step == plan.Step && plan.Position <= p.Position+p.Fault.Behaviour.Conflicts
-		plainlyNeeds := plan.needs == p && plan.Needs == 0
-		if (followsCulprit || plainlyNeeds) && p.isIn(b.ParentOf(plan).Tree) {
-			others = append(others, p)
+		if plan != nil && p.Fault != nil && p.Step == plan.Step && plan.Position <= p.Position+p.Fault.Behaviour.Conflicts &&
+			p.isIn(b.ParentOf(plan).Tree) {
+			culprits = append(culprits, p)
 		}
 	}
-	return others
+	return culprits
 }
 
 // isFixedBy reports whether the fix of the plan's fault is due in another plan's commit. No fault outlasts its step.
@@ -228,7 +179,7 @@ func (p *Plan) isFixedBy(later *Plan) bool {
 // fix, and so do the commits that conflicted with it.
 func (p *Plan) mayLandAgain(later *Plan) bool {
 	return (p.Fault == nil || p.isFixedBy(later)) &&
-		!slices.ContainsFunc(p.needed(), func(other *Plan) bool { return !other.mayLandAgain(later) })
+		!slices.ContainsFunc(p.amends, func(culprit *Plan) bool { return !culprit.isFixedBy(later) })
 }
 
 func (p *Plan) withoutFault(number int) *program.Change {
@@ -248,7 +199,7 @@ func (p *Plan) withoutFault(number int) *program.Change {
 func (b *Branch) Merged(id string, began time.Duration, tree program.Tree, plan *Plan) *Commit {
 	head, parent := b.Head(), b.ParentOf(plan)
 	if plan != nil {
-		plan.amends, plan.Needs = b.conflictsOf(plan), tree[len(tree)-1].Needs
+		plan.amends = b.conflictsOf(plan)
 	}
 	var landed []string
 	for _, p := range b.plans {
@@ -270,7 +221,6 @@ func (b *Branch) Merged(id string, began time.Duration, tree program.Tree, plan 
 	if plan != nil {
 		plan.commit, plan.numbers, b.plans = c, []int{b.lastNumber}, append(b.plans, plan)
 		c.Step, c.Position, c.Bad = plan.Step, plan.Position, plan.Fault != nil && !plan.Fault.Behaviour.Sound()
-		c.Bad = c.Bad || plan.Needs != 0 && plan.needsAFault() // Once that is reverted, this one does break the build.
 		for _, culprit := range plan.amends {
 			c.ConflictsWith = append(c.ConflictsWith, culprit.commit.Commit)
 		}

@@ -92,9 +92,6 @@ func TestARevertedCommitCountsUntilItHasLandedAgain(t *testing.T) {
 	if *figures.Each[2] != 17 || *figures.Each[3] != 6 || !slices.Equal(figures.Reverted, []int{2, 3}) {
 		t.Errorf("commit 3 took %g s and commit 4 %g s, and %v were reverted", *figures.Each[2], *figures.Each[3], figures.Reverted)
 	}
-	if !slices.Equal(figures.Overtaken, []int{3}) {
-		t.Errorf("%v were overtaken, want commit 3", figures.Overtaken)
-	}
 }
 
 func TestARevertOfTheLastCommitGivesItsParentsProgram(t *testing.T) {
@@ -197,31 +194,5 @@ func TestAWholePayloadThatLandsAgainIsANewProgram(t *testing.T) {
 	s.revert(t, "2")
 	if again := s.Merged("again", 0, s.Compose(nil), nil); again.Program == s.Commit("2").Program {
 		t.Error("a tree with commit 3 builds the very program that commit 2 built without it")
-	}
-}
-
-func TestACommitThatNeedsAnotherConflictsOrDoesNotBuildWithoutIt(t *testing.T) {
-	s := newStory(t, "count: 200, needs_percent: 25")
-	s.mergeUpTo(200)
-	var plain, hidden int
-	for _, c := range s.Commits[1:] {
-		if tree, clean := s.Without(s.Head(), []string{c.Commit}); !clean {
-			plain++
-		} else if !tree.Recipe().Behaviour.Sound() {
-			hidden++
-		}
-	}
-	if !s.Head().Sound || plain < 25 || plain > 55 || hidden < 3 || hidden > 20 {
-		t.Errorf("git sees %d needs and misses %d, and the head is %v", plain, hidden, s.Head().Recipe.Behaviour)
-	}
-}
-
-func TestAFaultWithAChanceShowsOnlyThatOften(t *testing.T) {
-	s := newStory(t, "count: 1, bad: {1: {kind: crash_on_start, chance: 0.3}}")
-	s.mergeUpTo(1)
-	for drawn, shows := range map[float64]bool{0.29: true, 0.31: false} {
-		if got := s.Head().Recipe.Behaviour.ThisTime(func() float64 { return drawn }); got.Sound() == shows {
-			t.Errorf("a draw of %v gives %v", drawn, got)
-		}
 	}
 }

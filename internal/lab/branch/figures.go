@@ -14,7 +14,6 @@ type Success struct {
 	At     time.Duration
 	// Program, if it is known, is the one that the hosts ran. It outranks the commit, which is only what Fleetwave says.
 	Program string
-	Build   string
 }
 
 // built returns the commit whose tree a success really shipped, or nil if the lab knows of none.
@@ -39,10 +38,6 @@ type arrival struct {
 	canShip bool
 }
 
-func (a arrival) cameAfter(other arrival) bool {
-	return other.at != 0 && (a.at == 0 || a.at > other.at)
-}
-
 func (b *Branch) arrivals(step int, successes []Success) (all []arrival) {
 	first := slices.IndexFunc(b.plans, func(p *Plan) bool { return p.Step == step })
 	if first < 0 {
@@ -50,7 +45,7 @@ func (b *Branch) arrivals(step int, successes []Success) (all []arrival) {
 	}
 	for _, p := range b.plans[first:] {
 		if p.Step == step {
-			all = append(all, arrival{Plan: p, canShip: b.Holds && p.Fault == nil && !p.needsAFault()})
+			all = append(all, arrival{Plan: p, canShip: b.Holds && p.Fault == nil && len(p.amends) == 0})
 		}
 	}
 	forChangesOf := func(c *Commit, do func(*arrival)) {
@@ -107,12 +102,9 @@ func (b *Branch) Positions(step int, meets func(id string) bool) []int {
 // Figures measures a step's commits. The successes are in order of time.
 func (b *Branch) Figures(step int, successes []Success, shown func(id string) *api.Commit) *result.Commits {
 	var removed []string
-	var slowestRevert time.Duration
 	for _, c := range b.Commits {
-		for _, id := range c.Removes {
-			if c.ByFleetwave {
-				removed, slowestRevert = append(removed, id), max(slowestRevert, c.Began-b.Commit(id).Began)
-			}
+		if c.ByFleetwave {
+			removed = append(removed, c.Removes...)
 		}
 	}
 	out := &result.Commits{
@@ -120,15 +112,8 @@ func (b *Branch) Figures(step int, successes []Success, shown func(id string) *a
 		Held:     b.Positions(step, func(id string) bool { return shown(id).GetTrial().GetLosses() > 0 }),
 		Reverted: b.Positions(step, func(id string) bool { return slices.Contains(removed, id) }),
 	}
-	if len(removed) > 0 {
-		out.RevertedAfter = result.Seconds(slowestRevert)
-	}
 	var times []time.Duration
-	arrivals := b.arrivals(step, successes)
-	for i, a := range arrivals {
-		if a.Fault == nil && slices.ContainsFunc(arrivals[i+1:], a.cameAfter) {
-			out.Overtaken = append(out.Overtaken, a.Position)
-		}
+	for _, a := range b.arrivals(step, successes) {
 		if a.at == 0 {
 			out.Each = append(out.Each, nil)
 			if !a.canShip && a.Fault == nil {
@@ -138,9 +123,7 @@ func (b *Branch) Figures(step int, successes []Success, shown func(id string) *a
 		}
 		took := a.at - a.commit.Began
 		out.Each = append(out.Each, result.Seconds(took))
-		if a.needs != nil && a.Fault == nil && a.needsAFault() {
-			out.NeedABadOne = append(out.NeedABadOne, a.Position)
-		} else if !a.commit.Bad {
+		if !a.commit.Bad {
 			times = append(times, took)
 		}
 	}

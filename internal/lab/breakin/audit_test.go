@@ -55,8 +55,6 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 	}
 	recorded("ApplyService", "admin .*staged", "apply", staged)
 	recorded("RegisterBuild", "admin .*register.*staged", "ship", build, "--service", "staged")
-	recorded("CreatePin", "admin +pinned.*a core dump", "pin", "staged", "region=eu-west", "--reason", "a core dump", "--detach")
-	recorded("Unpin", "admin +ended pin", "unpin", "staged")
 	recorded("Approve", "admin +approved", "approve", "staged")
 	recorded("StartRollout", "admin +started.*slow", "ship", build, "--service", "slow", "--detach")
 	recorded("Steer", "admin +paused", "pause", "slow")
@@ -85,7 +83,6 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 	recorded("ChangeNode", "admin .*"+leaver, "hosts", "allow-leave", leaver)
 	devtest.Run(t, f.Program, "leave", "--identity", f.IdentityDir(leaver))
 	recorded("Leave", leaver+" +left")
-	recorded("HandOver", "admin +told the leader to hand over", "controllers", "hand-over")
 	recorded("ChangeController", "admin +added controller", "controllers", "add", "new=r=127.0.0.1:1",
 		"--from", f.IdentityDir(f.Of(controller)[0].Name), "--dir", filepath.Join(dir, "new"))
 	recorded("RotateKeys", "admin +rotated", "keys", "rotate")
@@ -95,7 +92,6 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 		"Restore":    "it needs a lost majority, and the script restore reads its record",
 		"Overrule":   "it needs a lost majority, and the script founded-by-mistake-and-rebooted reads its record",
 		"Keep":       "it follows a restore, and the script restore-keeps reads its record",
-		"Resolve":    "it follows a run that has failed, and the script once reads its record",
 		"Record":     "it is how a restore and an overrule are recorded",
 		"SignIn":     "it changes nothing, and is in the leader's log",
 		"Renew":      "it can change only the caller's own address",

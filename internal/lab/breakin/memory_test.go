@@ -6,12 +6,12 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
-	"github.com/prometheus/procfs"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/protobuf/proto"
@@ -20,7 +20,6 @@ import (
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
-	"github.com/fleetwave/fleetwave/internal/support/proc"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
@@ -168,7 +167,8 @@ func TestAStolenRelayCannotFillTheLeadersMemory(t *testing.T) {
 }
 
 func (f *target) residentBytesOf(n *api.Node) float64 {
-	return float64(must(proc.Of(f.ProcessID(n.Name), procfs.Proc.Statm))(f.t).ResidentBytes())
+	statm := must(os.ReadFile(fmt.Sprintf("/proc/%d/statm", f.ProcessID(n.Name))))(f.t)
+	return float64(must(strconv.Atoi(strings.Fields(string(statm))[1]))(f.t) * os.Getpagesize())
 }
 
 func TestAViewerWhoSignsInManyTimesHasOneQuota(t *testing.T) {

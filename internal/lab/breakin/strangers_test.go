@@ -5,10 +5,14 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"flag"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -16,13 +20,10 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
-	"github.com/fleetwave/fleetwave/internal/support/proc"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
@@ -107,7 +108,8 @@ func unfinishedHeader(conn net.Conn) {
 }
 
 func wantSmallPeak(t *testing.T, name string, pid int) {
-	peak := float64(must(proc.Of(pid, procfs.Proc.NewStatus))(t).VmHWM)
+	status := must(os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)))(t)
+	peak := 1024 * must(strconv.ParseFloat(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]), 64))(t)
 	t.Logf("%s has had %.0f MB at most", name, peak/1e6)
 	if peak > maxPeakBytes {
 		t.Fail()

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/play"
@@ -61,14 +59,10 @@ type Options struct {
 	SlowShippers bool
 	// Outages adds outages of every kind, and killed programs.
 	Outages bool
-	// SlowServers often slows the disks and links of controllers and stores, for long enough that work moves elsewhere.
-	SlowServers bool
 	// Settings has operators change settings and secrets, for better or worse, hold such changes, freeze services and lift bars.
 	Settings bool
 	// UntidyGit has authors revert commits by hand, and push merge commits and with force.
 	UntidyGit bool
-	// LostHosts takes whole regions down for long, and has operators exclude them until they are back.
-	LostHosts bool
 }
 
 // Run injects faults into a fleet. Whatever goes wrong once the network is up is a violation in the result.
@@ -115,20 +109,15 @@ func act(ctx context.Context, e *play.Experiment, options Options) error {
 	}
 
 	w := &generator{bed: bed, faults: e.Faults, outages: options.Outages, rng: bed.Scenario.Rand("weather"), dataLoss: make(chan struct{}, 1)}
-	w.slowServers = options.SlowServers
 	if len(options.Tasks) > 0 {
 		w.joins = maxJoins // A record may void the token that a new host has.
 	}
 	c := &maintainer{bed: bed, faults: w.faults, dataLoss: w.dataLoss, orders: &orders, rng: bed.Scenario.Rand("caretaker")}
 	maintained := make(chan error)
 	go func() { maintained <- c.work(ctx, during, options.Tasks) }()
-	var losing errgroup.Group
-	if options.LostHosts {
-		losing.Go((&maintainer{bed: bed, faults: w.faults, during: during, rng: bed.Scenario.Rand("lost hosts")}).keepLosingHosts)
-	}
 	err := w.run(during)
 	cancel()
-	err = errors.Join(err, losing.Wait(), <-maintained, w.faults.UndoAll())
+	err = errors.Join(err, <-maintained, w.faults.UndoAll())
 	e.Result.CPUBusyPercent = result.Of(busy())
 	bed.Mark(history.Healed)
 	close(healed)

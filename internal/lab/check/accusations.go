@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
@@ -61,7 +60,7 @@ func (r *record) onlyBadBuildsAreBlamed() {
 	}
 }
 
-// P5, P10: a sound build is barred only if a rollout of it was rejected, which other rules judge, or if accidents got its commit convicted.
+// P5, P10: a sound build is barred only if a rollout of it was rejected, which other rules judge.
 func (r *record) onlyBadBuildsAreBarred() {
 	for _, service := range sortedKeys(r.goals) {
 		seen := map[string]bool{}
@@ -74,15 +73,7 @@ func (r *record) onlyBadBuildsAreBarred() {
 				rejected := r.mayHaveRestoredBar(service, bar.Build) || slices.ContainsFunc(r.rolloutsOf(service), func(o *rollout) bool {
 					return o.build() == bar.Build && (o.rejected() != never || o.rejectedInStageAt() != nil)
 				})
-				made := r.programs[r.ran[bar.Build]]
-				if rejected || made == nil || !made.Behaviour.Sound() {
-					continue
-				}
-				convicted := func(m merge) bool {
-					return strings.HasPrefix(bar.Reason, "commit "+short(m.Commit)) && slices.Contains(r.programsWith(m), made.ID) &&
-						r.pardon(fmt.Sprint("a build of ", m, " was barred"), r.accidentsOnCanaries(m, g.returned))
-				}
-				if !slices.ContainsFunc(r.merges, convicted) {
+				if made := r.programs[r.ran[bar.Build]]; !rejected && made != nil && made.Behaviour.Sound() {
 					r.violation("P10", "the sound build %s was shown as barred at %v: %s", short(bar.Build), g.returned, bar.Reason)
 				}
 			}

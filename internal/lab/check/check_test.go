@@ -212,22 +212,6 @@ func TestStories(t *testing.T) {
 			trying("new").runs(11, "new", h2).fault(12, 12, scenario.Kill, scenario.Supervisor, h1).fails(12.1).runs(14, "new", h1).succeeds(15, "new"),
 			"P6.*without naming east.*\nP6",
 		},
-		"a bake before a reboot": {
-			trying("new").runs(11, "new", h2).fault(14, 20, scenario.Kill, host, h2).runs(24, "new", h2).succeeds(25, "new"), "",
-		},
-		"half a bake on each side of a reboot": {
-			trying("new").runs(11, "new", h2).fault(12.5, 20, scenario.Kill, host, h2).runs(23.5, "new", h2).succeeds(25, "new"),
-			"P6.*without naming west.*\nP6",
-		},
-		"a bake, a reboot and a crash": {
-			trying("new").runs(11, "new", h2).fault(14, 20, scenario.Kill, host, h2).runs(22, "new", h2).
-				fault(23, 23, scenario.Kill, scenario.Program, h2).runs(30, "new", h2).succeeds(31, "new"),
-			"P6.*without naming west.*\nP6",
-		},
-		"a bake, and a reboot that is not over": {
-			trying("new").runs(11, "new", h2).fault(14, 30, scenario.Kill, host, h2).runs(31, "new", h2).succeeds(25, "new"),
-			"P6.*without naming west.*\nP6",
-		},
 		"silence for health": {trying("new").runs(11, "new", h2).fault(12, 40, isolate, host, h2).succeeds(30, "new"), "P6.*without naming west.*\nP6"},
 		"too many missing":   {trying("new").ends(15, "new", success(1, &api.MissingHost{Name: h2, Reason: "dead"})), "P6.*under 99.5"},
 		"a host left behind": {shipped().heals(20, "new").add(22, history.Event{Last: &history.Probe{Host: h1, Service: "web", Build: "old"}}), "P6.*never brought"},

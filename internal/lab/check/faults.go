@@ -54,11 +54,6 @@ func (f *fault) ofPrograms() bool { return f.Spec.Target.Role == scenario.Progra
 // endsPrograms reports whether the programs on the fault's hosts die as it is put in place.
 func (f *fault) endsPrograms() bool { return f.ofPrograms() || f.Spec.StopsHost() && f.is(restarts) }
 
-// restartsHost reports whether the fault takes the whole of a host down, as a reboot or a power cut does.
-func (f *fault) restartsHost(name string) bool {
-	return f.Spec.Target.Role == scenario.Host && f.is(restarts) && f.on(name)
-}
-
 // freezes reports whether, at some moment, the fault surely held the supervisor of a process frozen. Once that has been killed, the
 // process may be adopted by another.
 func (f *fault) freezes(p *process, t moment) bool {

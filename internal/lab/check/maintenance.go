@@ -86,12 +86,6 @@ func (r *record) excluded(host string, from, until moment) (maybe, surely bool) 
 		maybe = maybe || out.began <= until && from <= in.done
 		surely = surely || out.done < from && until < in.began
 	}
-	for _, f := range r.faults {
-		if f.Spec.Do == scenario.Exclude && f.on(host) {
-			maybe = maybe || f.during(from, until)
-			surely = surely || (!f.Spec.UntilBack && f.placed < from && until < f.lifting)
-		}
-	}
 	return maybe, surely
 }
 

@@ -41,11 +41,7 @@ func (r *record) successesAreExact() {
 		for _, h := range r.hostsIn(o) {
 			counts := !r.affected(h.Name, 0, never, scenario.Join) || len(h.processes) > 0 && h.processes[0].started < o.ordered
 			mayBeOut, isOut := r.excluded(h.Name, o.ordered, o.ended)
-			byRule := r.outByARule(h, o)
-			if slices.Contains(o.Ending.Excluded, h.Name) && !mayBeOut {
-				r.violation("P6", "rollout %s did not count %s, which nobody had excluded", o.Id, h.Name)
-			}
-			counts, mayCount := counts && !mayBeOut && !byRule, h.booted < o.seen && !isOut && !byRule
+			counts, mayCount := counts && !mayBeOut, h.booted < o.seen && !isOut
 			healthy := r.baked(h, o)
 			if counts && !healthy && !missing[h.Name] {
 				r.violation("P6", "rollout %s succeeded at %v without naming %s, which was not healthy on it through the bake",
@@ -53,7 +49,6 @@ func (r *record) successesAreExact() {
 			}
 			least, most, proven = least+count(counts), most+count(mayCount), proven+count(healthy && mayCount)
 		}
-		r.uncountedAddUp(o)
 		hosts, healthy := int(o.HostCount), int(o.Ending.HealthyCount)
 		switch {
 		case hosts < least || hosts > most:
@@ -83,54 +78,28 @@ func (r *record) decidedAfter(o *rollout) moment {
 	return min(max(r.began+millis(o.Ending.Decided.GetWallUnixMs()-r.WallUnixMs), o.ordered), o.ended)
 }
 
-// baked reports whether there was a moment, shortly before the ending, at which the host could be heard and a process of the build
-// was healthy. That process must have been so for the whole bake, unless another had served it before the host was restarted.
+// baked reports whether there was a moment, shortly before the ending, at which the host could be heard and one process
+// of the build had been healthy for the whole bake.
 func (r *record) baked(h *instance, o *rollout) bool {
+	bake := millis(o.Policy.GetBakeMs())
 	return slices.ContainsFunc(h.processes, func(p *process) bool {
 		if p.Build != o.build() {
 			return false
 		}
-		bakedAt := p.ready + millis(o.Policy.GetBakeMs())
-		if r.bakedBeforeARestart(h, o, p) {
-			bakedAt = p.ready
+		until := min(o.ended, p.failed+detectionTime, p.signalled)
+		for _, f := range r.faults {
+			// A supervisor's successor may start a program before the lab has recorded the kill.
+			running := p.started < f.began || p.started < f.placed && !f.ofSupervisors() && !f.ofPrograms()
+			adopted := f.ofSupervisors() && h.answersAfter(p, o.ended)
+			if f.on(h.Name) && f.endsPrograms() && running && !adopted {
+				until = min(until, f.placed)
+			}
 		}
-		return r.ever(max(bakedAt, r.decidedAfter(o)-freshness), r.healthyUntil(h, o, p), func(t moment) bool {
+		return r.ever(max(p.ready+bake, r.decidedAfter(o)-freshness), until, func(t moment) bool {
 			return !r.silent(h.Name, t) && !r.surelyDown(scenario.OfHealth, h.Region, t-detectionTime, t) &&
 				!slices.ContainsFunc(r.faults, func(f *fault) bool { return f.freezes(p, t) })
 		})
 	})
-}
-
-// healthyUntil is the last moment of a rollout at which a process may have been taken to be healthy.
-func (r *record) healthyUntil(h *instance, o *rollout, p *process) moment {
-	until := min(o.ended, p.failed+detectionTime, p.signalled)
-	for _, f := range r.faults {
-		// A supervisor's successor may start a program before the lab has recorded the kill.
-		running := p.started < f.began || p.started < f.placed && !f.ofSupervisors() && !f.ofPrograms()
-		adopted := f.ofSupervisors() && h.answersAfter(p, o.ended)
-		if f.on(h.Name) && f.endsPrograms() && running && !adopted {
-			until = min(until, f.placed)
-		}
-	}
-	return until
-}
-
-// bakedBeforeARestart reports whether an earlier process of the rollout's build served a whole bake, and nothing but restarts of the
-// whole host ended that one and any in between.
-func (r *record) bakedBeforeARestart(h *instance, o *rollout, p *process) bool {
-	for _, earlier := range slices.Backward(h.processes[:slices.Index(h.processes, p)]) {
-		if earlier.Build != o.build() {
-			continue
-		}
-		until := r.healthyUntil(h, o, earlier)
-		if until < o.ordered || !slices.ContainsFunc(r.faults, func(f *fault) bool { return f.restartsHost(h.Name) && f.placed == until }) {
-			return false
-		}
-		if earlier.ready+millis(o.Policy.GetBakeMs()) <= until {
-			return true
-		}
-	}
-	return false
 }
 
 // answersAfter reports whether a process answered a probe that was sent after some moment. Probes are recorded only when their answer changes.

@@ -61,7 +61,7 @@ func (c *checker) use(e *excuse, b *build) {
 
 // noteAttempt follows a change of a program.
 func (c *checker) noteAttempt(e world.ProgramEvent) {
-	b := c.w.source.buildOf[fleet.NamedBuild(e.Program.Release)]
+	b := c.w.source.buildOf[e.Program.Release.Build]
 	if e.Change == world.Starts {
 		c.attempts[e.Program] = &attempt{where: e.Host.Name, build: b, rollout: e.Program.Release.Rollout, began: c.w.now()}
 		b.starts = append(b.starts, c.attempts[e.Program])
@@ -209,8 +209,6 @@ func (c *checker) checkRevert(by *world.Process, culprit *commit) {
 	switch lost := conviction(w.source.pairsOf(culprit), sound); {
 	case w.source.isReverted(culprit):
 		w.violate("P9", "%s reverted %s, which had been reverted already", by.Name, culprit.id)
-	case culprit.inOrder:
-		w.violate("P9", "%s was reverted, although it is under source.in_order", culprit.id)
 	case w.now() < culprit.mergedAt+fleet.RevertAfter(w.spec.Source)*98/100:
 		w.violate("P9", "%s was reverted before source.revert_after was over", culprit.id)
 	case lost == nil && sound:
@@ -230,11 +228,7 @@ func (c *checker) checkAccusations() {
 		return !c.accused[key]
 	}
 	for _, bar := range c.w.shownBars() {
-		switch {
-		case !isNew(bar.Build):
-		case bar.SharesWith != "":
-			c.checkSharedBar(bar)
-		case bar.Cause == api.Cause_CAUSE_VERDICT:
+		if isNew(bar.Build) && bar.Cause == api.Cause_CAUSE_VERDICT {
 			c.checkBar(bar)
 		}
 	}
@@ -249,19 +243,11 @@ func (c *checker) checkAccusations() {
 	c.accused = standing
 }
 
-// checkBar requires that a build is barred only by a verdict on a rollout or by a conviction, and that it is bad.
+// checkBar requires that a build is barred only by a verdict on a rollout, and that it is bad.
 func (c *checker) checkBar(bar *api.Bar) {
 	w, b := c.w, c.w.source.buildOf[bar.Build]
 	var why *excuse
 	switch rejected := c.verdictOn(b); {
-	case bar.Convicted != "":
-		culprit := w.source.commits[bar.Convicted]
-		lost := conviction(w.source.pairsOf(culprit), b.sound() && !c.isBad(culprit))
-		if lost == nil || w.now() < culprit.mergedAt+fleet.RevertAfter(w.spec.Source)*98/100 {
-			w.violate("P5", "build %s was barred before a trial had convicted %s", fleet.Short(b.id), culprit.id)
-			return
-		}
-		why = &excuse{lostItsTrial, lost.where, lost.failedAt}
 	case bar.Inherited:
 		if c.cameAfterARejectedBuild(b) {
 			why = &excuse{cameAfterABadOne, "every host", w.now()}

@@ -53,15 +53,10 @@ type checker struct {
 	changes map[string]change // by mark
 	// newestSecret is the mark of the version that the first stage had, or was getting, at the last entry of the log.
 	newestSecret string
-	// unseenRollbacks has the rollbacks of the secret that nobody can have learnt of yet, oldest first.
-	unseenRollbacks []secretRollback
 	// borrowed has the counted hosts that have stood in for canaries.
 	borrowed map[uint32]bool
-	// pinSwitched says, by release, how many hosts a pin had switched to that.
-	pinSwitched map[string]uint64
 	// incidents has the kinds of incident that were going on at the last entry of the log.
 	incidents map[api.Incident_Kind]bool
-	lastCalls map[string]lastCall // by release
 }
 
 // A success is the commit of a rollout's success.
@@ -107,7 +102,7 @@ type knowledge struct {
 
 func newChecker(w *run) *checker {
 	return &checker{
-		w: w, lastCalls: map[string]lastCall{}, started: map[string]string{}, goals: map[uint64]*api.Goal{}, pinSwitched: map[string]uint64{},
+		w: w, started: map[string]string{}, goals: map[uint64]*api.Goal{},
 		periods: map[*host][]period{}, offGoal: map[*host]time.Duration{}, orders: map[*api.SupervisorOrder]knowledge{},
 		attempts: map[*world.Program]*attempt{}, changes: map[string]change{}, borrowed: map[uint32]bool{},
 		incidents: map[api.Incident_Kind]bool{}, readyAt: map[string][]time.Duration{}, cutAt: map[string][]time.Duration{},
@@ -128,7 +123,6 @@ func (c *checker) Elected(t *world.Term, lostEntries int) {
 	if lostEntries > 0 {
 		c.w.counts[LossyElections]++
 	}
-	c.forgetSecretRollbacksAfter(c.w.Log.Truth.Index())
 	c.w.note("%s leads term %d; %d entries are lost", t.Name, t.Number, lostEntries)
 }
 
@@ -149,7 +143,6 @@ func (c *checker) Proposed(t *world.Term, cmd *api.Command) {
 }
 
 func (c *checker) Committed(cmd *api.Command, result state.Result) {
-	c.forgetSecretRollbacksAfter(c.w.Log.Truth.Index() - 1) // This entry may have taken the place of a lost one.
 	if cmd.Service == "" && cmd.GetBeginTerm() == nil || len(c.w.Log.Truth.Services()) == 0 {
 		return
 	}
@@ -159,7 +152,6 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 		return
 	}
 	c.noteChange(cmd)
-	c.noteHoldOrder(cmd)
 	c.checkSecretRollback(cmd)
 	if r := svc.Running(); r != nil && !slices.ContainsFunc(c.rollouts, func(seen *watched) bool { return seen.id == r.Id }) {
 		c.watching(r.Id)
@@ -171,11 +163,9 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 		c.checkShipped(svc.Latest())
 	}
 	c.noteWithdrawals()
-	c.noteLastCalls()
 	c.noteIncidents()
 	c.checkAccusations()
 	c.checkStages(cmd, result.Rollout)
-	c.checkPins(cmd)
 	switch kind := cmd.Kind.(type) {
 	case *api.Command_EndCanaryRound:
 		c.checkRoundEnding(kind.EndCanaryRound)
@@ -183,8 +173,6 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 		c.noteBorrowing(kind.GroupCanaries.BorrowedHost)
 	case *api.Command_LetSwitch:
 		w.counts[TurnsGiven]++
-	case *api.Command_ChangeTurns:
-		c.countTurns(kind.ChangeTurns)
 	case *api.Command_LiftBar:
 		w.counts[BarsLifted]++
 	case *api.Command_Depart:
@@ -219,10 +207,11 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 
 // checkSuccess counts the hosts that really were healthy through the last bake.
 func (c *checker) checkSuccess(r *api.Rollout) {
-	w, healthy, counted, uncounted := c.w, 0, 0, c.checkUncounted(r)
+	w, healthy, counted := c.w, 0, 0
 	c.successes = append(c.successes, success{w.source.buildOf[r.Release.Build], w.now(), r.Id})
+	decidedAt := c.watching(r.Id).successAt
 	for _, h := range w.hosts {
-		if h.stage() != int(r.StageIndex) || slices.Contains(uncounted, h.Name) {
+		if h.stage() != int(r.StageIndex) {
 			continue
 		}
 		if h.isCanary() {
@@ -232,9 +221,16 @@ func (c *checker) checkSuccess(r *api.Rollout) {
 			continue
 		}
 		counted++
+		baked := slices.ContainsFunc(c.periods[h], func(s period) bool {
+			if s.to == 0 {
+				s.to = w.now()
+			}
+			return s.release == r.Release.Id && s.to-s.from >= fleet.Millis(c.w.spec.Policy.BakeMs)*98/100 &&
+				s.to >= decidedAt-freshWithin
+		})
 		listed := slices.ContainsFunc(r.Ending.Missing, func(m *api.MissingHost) bool { return m.Name == h.Name })
 		switch {
-		case c.hasBaked(h, r):
+		case baked:
 			healthy++
 		case !listed:
 			w.violate("P6", "rollout %s counted %s, which was not healthy on it through the last bake", r.Id, h.Name)
@@ -253,7 +249,6 @@ func (c *checker) Shown(t *world.Term, svc *state.Service) {
 		return
 	}
 	c.lastShown = mark
-	c.noteSeen(svc.Goal)
 	for _, seen := range c.rollouts {
 		i := slices.IndexFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == seen.id })
 		if i < 0 {
@@ -301,7 +296,6 @@ func (c *checker) GoalPublished(goal *api.Goal) {
 		c.w.violate("P10", "two different goals have the epoch %d", goal.Epoch)
 	}
 	c.goals[goal.Epoch] = goal
-	c.noteSeen(goal)
 }
 
 func (c *checker) AgentStarting(h *world.Host) hostdriver.Tracer {
@@ -329,17 +323,10 @@ func (c *checker) ProgramChanging(e world.ProgramEvent) {
 	h, p, known := c.w.hostNamed[e.Host.Name], e.Program.Program, c.orders[e.Order]
 	c.w.note("%s: build %s %v %s", h.Name, fleet.Short(p.Release.Build), e.Change, e.Cause)
 	c.noteAttempt(e)
-	if c.w.has[Shards] && e.Change == world.IsStopped {
-		c.checkReplicaStop(h, e.Program, known.goal)
-	}
-	if e.Fails() {
-		h.noteFailure(e)
-	}
 	switch {
 	case e.Change == world.Starts:
 		c.checkAlone(e.Supervisor, e.Program)
 		c.checkIntact(h, p.Release)
-		c.checkVariant(h, p.Release)
 		c.checkActivation(h, p.Release, known.goal, known.cutOff)
 	case e.Change == world.Recovers && p.Phase == api.Program_PHASE_SERVING:
 		c.nowServing(h, p.Release)
@@ -379,10 +366,10 @@ func (c *checker) assigns(h *host, release *api.Release) bool {
 // a build that its goal puts first.
 func (c *checker) hasOnlyOlder(h *host, release *api.Release, known *api.Goal) bool {
 	lacked := slices.ContainsFunc(allowed(known, h), func(r *api.Release) bool {
-		held := h.disk.find(h.ownVariant(r.GetBuild()))
+		held := h.disk.find(r.GetBuild())
 		return r != nil && (held == nil || c.w.now()-held.fetchedAt < fleet.PermitLife)
 	})
-	return lacked && slices.Contains(fleet.Assign(c.w.service().Goal, h.Node).OlderGood, release.Id) && c.w.service().Barred(fleet.NamedBuild(release)) == nil &&
+	return lacked && slices.Contains(fleet.Assign(c.w.service().Goal, h.Node).OlderGood, release.Id) && c.w.service().Barred(release.Build) == nil &&
 		!h.serving().GetHealthy()
 }
 
@@ -390,14 +377,14 @@ func (c *checker) hasOnlyOlder(h *host, release *api.Release, known *api.Goal) b
 func (c *checker) checkActivation(h *host, release *api.Release, known *api.Goal, cutOff bool) {
 	c.w.counts[Activations]++
 	c.checkStageOrder(h, release)
-	succeeded := slices.ContainsFunc(c.successes, func(s success) bool { return s.build.id == fleet.NamedBuild(release) })
-	switch lastGood := succeeded && !slices.Contains(known.GetWithdrawn(), fleet.NamedBuild(release)); {
-	case cutOff && lastGood && fleet.NamedBuild(release) != c.knownToAll:
+	succeeded := slices.ContainsFunc(c.successes, func(s success) bool { return s.build.id == release.Build })
+	switch lastGood := succeeded && !slices.Contains(known.GetWithdrawn(), release.Build); {
+	case cutOff && lastGood && release.Build != c.knownToAll:
 		c.w.counts[CutOffStarts]++
 	case c.assigns(h, release):
 	case lastGood && c.hasOnlyOlder(h, release, known):
 		c.w.counts[OlderStarts]++
-	case c.w.service().Barred(fleet.NamedBuild(release)) != nil:
+	case c.w.service().Barred(release.Build) != nil:
 		c.w.violate("P5", "%s activated build %s after its rollback", h.Name, fleet.Short(release.Build))
 	default:
 		c.w.violate("P4", "%s activated build %s, which the goal does not assign to it", h.Name, fleet.Short(release.Build))
@@ -422,7 +409,7 @@ func (c *checker) nowServing(h *host, release *api.Release) {
 		periods[len(periods)-1].to = c.w.now()
 	}
 	if release != nil {
-		c.periods[h] = append(c.periods[h], period{release: release.Id, build: fleet.NamedBuild(release), from: c.w.now()})
+		c.periods[h] = append(c.periods[h], period{release: release.Id, build: release.Build, from: c.w.now()})
 	}
 }
 
@@ -444,7 +431,7 @@ func (c *checker) checkTimeLimits() {
 	}
 	for _, h := range w.hosts {
 		p := h.serving()
-		if p == nil || c.assigns(h, p.Release) || w.activeFaults > 0 || w.service().Barred(fleet.NamedBuild(p.Release)) == nil {
+		if p == nil || c.assigns(h, p.Release) || w.activeFaults > 0 || w.service().Barred(p.Release.Build) == nil {
 			c.offGoal[h] = w.now()
 		} else if w.now()-max(c.offGoal[h], w.calmSince) > backWithin {
 			w.violate("P5", "%s still serves build %s, %v after its rollback", h.Name, fleet.Short(p.Release.Build), backWithin)

@@ -19,7 +19,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
@@ -56,22 +55,9 @@ func Run(seed uint64, mix Mix, trace io.Writer) Report {
 	w := newRun(seed, stormPace, trace)
 	w.drawFeatures(mix)
 	w.note("the features are %v", w.has)
-	if w.has[Order] {
-		w.playChain()
-		return w.report(seed)
-	}
-	if w.has[Holding] {
-		w.source.idDigits = 3 // A trailer may abbreviate an id.
-	}
 	w.populate(w.drawService())
 
 	w.storm(stormLength, func() {})
-	if w.has[LostHosts] {
-		w.loseHostsInTurn()
-	}
-	if w.has[Shards] && !w.has[Stages] && !w.failed() {
-		w.demandShardsStayUp()
-	}
 	if !w.failed() {
 		w.degrade()
 	}
@@ -93,12 +79,6 @@ func (w *run) storm(length time.Duration, atTheEnd func()) {
 	w.storming = true
 	w.keepBreaking()
 	w.people.keepActing()
-	if w.has[Probes] {
-		w.after(w.between(0, length/2), w.people.mergeBurst)
-	}
-	if w.has[SickCanary] && w.has[Canaries] {
-		w.playOutage(world.Outage{Of: scenario.OfStart, Node: w.hosts[len(w.hosts)-1].Name}, length)
-	}
 	w.pass(length)
 	atTheEnd()
 
@@ -117,22 +97,11 @@ func (w *run) converge() {
 		return w.checker.unconverged() == ""
 	}
 	if !w.runUntil(convergeWithin, converged) && !w.failed() {
-		w.noteQueue()
 		w.violate("P9", "%v after the last fault, %s", convergeWithin, w.checker.unconverged())
 	}
 }
 
-func (w *run) noteQueue() {
-	for _, c := range w.shownCommits() {
-		if c.ShippedIn != "" {
-			continue
-		}
-		w.note("%s waits: without %v, in order %t, depends on %v, reverted by %q; hold {%v}; order {%v}; %d losses",
-			c.Id, c.Without, c.InOrder, c.DependsOn, c.RevertedBy, c.Hold, c.HoldOrder.GetBy(), c.Trial.GetLosses())
-	}
-}
-
-// A fleetSize says how many nodes of each kind a fleet has, beside its stores.
+// A fleetSize says how many nodes of each kind a fleet has, beside its two stores.
 type fleetSize struct{ controllers, relays, hosts, canaries, builders int }
 
 // drawService draws the service file, and a fleet for it. Now and then that is large enough for a rollout to succeed although one
@@ -160,90 +129,50 @@ func (w *run) drawService() fleetSize {
 		w.spec.Source.OnCulprit, w.spec.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, pick(w, []uint32{2, 100, 100})
 		w.spec.Source.RevertAfterMs = new(pick(w, []int64{0, 0, 5000, 20_000}))
 	}
-	if w.has[Probes] {
-		size.builders, w.pace.compile = pick(w, []int{size.builders, burstBuilders, burstBuilders}), burstCompile
-	}
-	if w.has[Processors] {
-		w.prepareProcessors()
-	}
 	if w.has[Stages] {
 		w.spec.Stages = w.drawStages()
-	}
-	if w.has[Pins] {
-		w.preparePins(&size)
-	}
-	if w.has[LostHosts] {
-		w.prepareLostHosts(&size)
-	}
-	if w.has[Shards] {
-		w.prepareShards(&size)
 	}
 	return size
 }
 
 // populate starts a fleet, and defines the service.
 func (w *run) populate(size fleetSize) {
-	labels := make([]map[string]string, size.hosts)
-	if w.has[Shards] {
-		for i := range labels {
-			labels[i] = map[string]string{shardLabel: fmt.Sprint(i / replicasPerShard)}
-		}
-	}
-	for range size.canaries {
-		labels = append(labels, map[string]string{"canary": "yes"})
-	}
-	var definitions []*api.Command
-	if w.has[Settings] {
-		w.spec.Run.Secrets = map[string]*api.SecretRef{secretVariable: {Name: secretName}}
-		definitions = append(definitions, secretOrder("first"))
-	}
-	definitions = append(definitions, &api.Command{Service: serviceName, Kind: &api.Command_ApplyService{ApplyService: w.spec}})
-	w.startFleet(size, labels, definitions, repository{w})
-}
-
-// startFleet starts a host for each set of labels, and the servers. The definitions are the commands that create its services.
-func (w *run) startFleet(size fleetSize, labels []map[string]string, definitions []*api.Command, source world.Repository) {
 	node := func(role api.Role, i, region int) *api.Node {
 		return &api.Node{Name: fmt.Sprint(fleet.RoleName(role), "-", i), Role: role, Region: fmt.Sprint("region-", region)}
 	}
 	for i := range size.controllers {
 		w.AddController(w.newProcess(node(api.Role_ROLE_CONTROLLER, i, i)))
 	}
-	var members []*api.Node
 	for i := range size.relays {
-		members = append(members, node(api.Role_ROLE_RELAY, i, i))
-		w.addRelay(members[i])
+		w.addRelay(node(api.Role_ROLE_RELAY, i, i))
 	}
-	stores := 2
-	if w.has[SlowServers] {
-		stores++
-	}
-	for i := range stores {
+	var members []*api.Node
+	for i := range 2 {
 		members = append(members, node(api.Role_ROLE_STORE, i, i))
-		w.addStore(members[size.relays+i])
+		w.addStore(members[i])
 	}
-	for i := range labels {
+	for i := range size.hosts + size.canaries {
 		host := node(api.Role_ROLE_HOST, i+1, i%regions)
-		host.Rack, host.Labels = fmt.Sprint("rack-", i/6), labels[i]
-		host.Processor = w.drawProcessor()
+		if host.Rack = fmt.Sprint("rack-", i/6); i >= size.hosts {
+			host.Labels = map[string]string{"canary": "yes"}
+		}
 		members = append(members, host)
 	}
-	var services []string
 	err := w.Enrol(members)
-	for _, cmd := range definitions {
-		if err = errors.Join(err, w.Log.Insert(cmd)); cmd.GetApplyService() != nil {
-			services = append(services, cmd.Service)
-		}
+	if w.has[Settings] {
+		w.spec.Run.Secrets = map[string]*api.SecretRef{secretVariable: {Name: secretName}}
+		err = errors.Join(err, w.Log.Insert(secretOrder("first")))
 	}
-	if err != nil {
+	define := &api.Command{Service: serviceName, Kind: &api.Command_ApplyService{ApplyService: w.spec}}
+	if err := errors.Join(err, w.Log.Insert(define)); err != nil {
 		panic(fmt.Sprint("setting the fleet up: ", err))
 	}
-	for number := range uint32(len(labels)) {
+	for number := range uint32(size.hosts + size.canaries) {
 		w.addHost(w.Log.Truth.Host(number + 1))
 	}
 	for i := range size.builders {
 		builder := w.newProcess(node(api.Role_ROLE_BUILDER, i, i%regions))
 		builder.Side = world.AnySide
-		w.AddBuilder(builder, source, services)
+		w.AddBuilder(builder, repository{w}, []string{serviceName})
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
-	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
 func TestNoSeedBreaksAPromise(t *testing.T) {
@@ -52,21 +51,6 @@ func TestOperatorsGoBackToNamedReleasesAndSecrets(t *testing.T) {
 		total.Add(report.Counts)
 	}
 	if total[SecretRollbacks] == 0 || total[Withdrawals] == 0 {
-		t.Errorf("the seeds had only %v", total)
-	}
-}
-
-func TestTrainsObeyHoldsAndDeclaredOrder(t *testing.T) {
-	t.Parallel()
-	total := Counts{}
-	for seed := range uint64(8) {
-		report := Run(seed, Mix{Holding: true, Reverts: true}, nil)
-		for _, violation := range report.Violations {
-			t.Errorf("%s; replay with `fleetwave-lab explore --with holding,reverts --seed %d`", violation, seed)
-		}
-		total.Add(report.Counts)
-	}
-	if total[HoldOrders] == 0 || total[FreeOrders] == 0 {
 		t.Errorf("the seeds had only %v", total)
 	}
 }
@@ -126,7 +110,7 @@ func TestARollbackInAnOutageOfStartsStopsNoHealthyProgram(t *testing.T) {
 	if !w.runUntil(deadline, func() bool { return w.service().Stable().Id != first.Id }) {
 		t.Fatalf("the settings have not shipped; violations: %v", w.violations)
 	}
-	w.playOutage(world.Outage{Of: scenario.OfStart}, time.Minute)
+	w.playOutage(scenario.OfStart, time.Minute)
 	w.people.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
 	if w.pass(time.Minute); w.counts[StopsFirst] != 0 || w.failed() {
 		t.Errorf("%d programs have made way; violations: %v", w.counts[StopsFirst], w.violations)

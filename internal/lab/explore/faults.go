@@ -26,15 +26,6 @@ func (w *run) keepBreaking() {
 	if w.has[Outages] {
 		menu = slices.Concat(menu, slices.Repeat([]fault{beginOutage, beginOutage, killPrograms}, pick(w, []int{1, 5})))
 	}
-	if w.has[LostHosts] {
-		menu = slices.Concat(menu, lostHostFaults, lostHostFaults)
-	}
-	if w.has[Shards] {
-		menu = append(menu, drainSomeHosts, drainSomeHosts, cutHostPower, cutHostPower)
-	}
-	if w.has[SlowServers] {
-		menu = slices.Concat(menu, slices.Repeat(slowServerFaults, pick(w, []int{1, 5})))
-	}
 	gap := pick(w, []time.Duration{3 * time.Second, 10 * time.Second, 30 * time.Second})
 
 	var next func()
@@ -298,7 +289,7 @@ func stealRelay(w *run) (string, func()) {
 	r := pick(w, w.relays)
 	r.stolen = true
 	return "steal " + r.Name, func() {
-		r.stolen, r.recoveredAt = false, w.now()
+		r.stolen = false
 		if !r.Down() {
 			r.PowerOff()
 			r.Start()

@@ -23,44 +23,13 @@ const (
 	Settings Feature = "settings"
 	// UntidyGit has people revert by hand, merge side branches, and force-push.
 	UntidyGit Feature = "untidy-git"
-	// GoingBack has operators name a release to go back to and, with Settings, roll the secret back.
+	// GoingBack has operators name a release to go back to and, with Settings, roll the secret back. No seed draws it, since
+	// that would change what every recorded seed plays. See journal/going-back.md.
 	GoingBack Feature = "going-back"
-	// Holding has operators hold and free commits, and authors use source.in_order and Depends-On.
-	Holding Feature = "holding"
-	// Probes has bursts of commits during slow builds. It brings Canaries and Reverts with it.
-	Probes Feature = "probes"
-	// LostHosts has lost regions, stragglers, exclusions and the rules that take hosts out of the count. It goes without stages.
-	LostHosts Feature = "lost-hosts"
-	// Order plays a migration, a backend and a frontend, each after the one before, in place of the one service.
-	Order Feature = "order"
-	// Pins has operators pin and unpin refs, releases and hosts and, with Canaries, has some of those keep their builds.
-	Pins Feature = "pins"
-	// SickCanary has one of the Canaries on which no program can start, for as long as a storm lasts.
-	SickCanary Feature = "sick-canary"
-	// SlowServers adds a third store, slows stores and leaders down, and has operators move the lead.
-	SlowServers Feature = "slow-servers"
-	// Processors has hosts of two processors, and a build of everything for each.
-	Processors Feature = "processors"
-	// Shards has stop-first programs in shards of three, with drains and sometimes run.advertise. It goes without LostHosts.
-	Shards Feature = "shards"
 )
 
-// drawn are the features that a seed draws, each by itself, so any range of seeds mixes them in every way.
-var drawn = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit}
-
-// Features lists them all. A run has the later ones only if it asks for them, since to draw them would change what every recorded seed plays.
-var Features = append(slices.Clone(drawn),
-	GoingBack,
-	Holding,
-	Probes,
-	LostHosts,
-	Order,
-	Pins,
-	SickCanary,
-	SlowServers,
-	Processors,
-	Shards,
-)
+// Features lists them all. A seed draws each by itself, so any range of seeds mixes them in every way.
+var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack}
 
 // A Mix overrides a seed's draw of some features. The zero Mix overrides none.
 type Mix map[Feature]bool
@@ -90,14 +59,9 @@ func (m Mix) String() string {
 
 func (w *run) drawFeatures(mix Mix) {
 	for _, f := range Features {
-		w.has[f] = slices.Contains(drawn, f) && w.chance(0.5)
+		w.has[f] = f != GoingBack && w.chance(0.5)
 		if chosen, ok := mix[f]; ok {
 			w.has[f] = chosen
 		}
 	}
-	if w.has[Probes] {
-		w.has[Canaries], w.has[Reverts] = true, true
-	}
-	w.has[Stages] = w.has[Stages] && !w.has[LostHosts]
-	w.has[Shards] = w.has[Shards] && !w.has[LostHosts]
 }

@@ -45,7 +45,7 @@ func (c *checker) noteHeld(held *commit) {
 // checkOnBranch requires that the rollout of a commit has that commit's build, less the commits that it names, and that its tree can be
 // fetched. None of those may be live, or revert a commit that is. Each must have been reverted, be held, or conflict with another.
 func (c *checker) checkOnBranch(r *api.Rollout) {
-	if r.Release.Commit == "" || r.Release.Ref != "" || r.StageIndex > 0 || r.SettingsOnly {
+	if r.Release.Commit == "" || r.StageIndex > 0 || r.SettingsOnly {
 		return
 	}
 	w, source := c.w, c.w.source
@@ -60,16 +60,14 @@ func (c *checker) checkOnBranch(r *api.Rollout) {
 	if goesBack(w.service().Rollouts, r) {
 		return
 	}
-	c.checkPeoplesWord(r, b, leftOut)
 	for _, left := range leftOut {
-		needsAnother := slices.ContainsFunc(slices.Concat(left.conflicts, left.dependsOn), func(other *commit) bool { return slices.Contains(leftOut, other) })
+		needsAnother := slices.ContainsFunc(left.conflicts, func(other *commit) bool { return slices.Contains(leftOut, other) })
 		switch live := source.buildOf[r.Previous.GetBuild()]; {
 		case c.wasReverted(left):
 		case live != nil && r.Previous.Commit != "" && slices.Contains(live.changes, left):
 			w.violate("P9", "rollout %s leaves out %s, which is live", r.Id, left.id)
 		case !fleet.HoldsCommits(w.spec.Source):
 			w.violate("P9", "rollout %s leaves out %s, although the service lets no commit be held", r.Id, left.id)
-		case slices.ContainsFunc(left.holdOrders, isHold):
 		case live != nil && slices.ContainsFunc(left.reverts, func(undone *commit) bool {
 			return slices.Contains(live.changes, undone) && slices.Contains(b.changes, undone)
 		}):
@@ -83,11 +81,10 @@ func (c *checker) checkOnBranch(r *api.Rollout) {
 	}
 }
 
-// goesBack reports whether an operator has ordered the very release of an earlier success, whose gaps were judged then.
+// goesBack reports whether an operator has ordered the very release of an earlier rollout, whose gaps were judged then.
 func goesBack(all []*api.Rollout, r *api.Rollout) bool {
 	return r.OrderedBy != "train" && slices.ContainsFunc(all, func(earlier *api.Rollout) bool {
-		return earlier.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED &&
-			earlier.Release.Build == r.Release.Build && slices.Equal(earlier.Release.Without, r.Release.Without)
+		return earlier.Id != r.Id && earlier.Release.Build == r.Release.Build && slices.Equal(earlier.Release.Without, r.Release.Without)
 	})
 }
 

@@ -19,16 +19,6 @@ type host struct {
 	pastDisks []disk
 	// starved is set while no download gets through to it.
 	starved bool
-	// orderedOut is set once an operator has tried to exclude or drain it.
-	orderedOut bool
-	// misreportedAt is when a thief last reported to the leader as its relay.
-	misreportedAt time.Duration
-	// stoppedAt is when its healthy program was last stopped on purpose, with no other beside it.
-	stoppedAt time.Duration
-	// pinnedUntil is when it was last seen to be pinned.
-	pinnedUntil time.Duration
-	// failures are those of its programs, as far as it can know of them.
-	failures []failure
 
 	// These belong to the present agent.
 	wanted   []*api.Stage
@@ -39,8 +29,6 @@ type host struct {
 type disk struct {
 	memory *api.HostMemory
 	builds []copyOnDisk
-	// savedAt is when the memory was written.
-	savedAt time.Duration
 }
 
 type copyOnDisk struct {
@@ -73,7 +61,6 @@ func (h *host) powerOff() {
 }
 
 func (h *host) boot() {
-	h.forgetUnsavedFailures()
 	h.Programs.Start()
 	h.Start()
 }
@@ -87,10 +74,8 @@ func (h *host) Load() []*api.HostMemory {
 }
 
 func (h *host) Save(_ string, memory *api.HostMemory) {
-	if !h.w.nodesNeverFail {
-		h.pastDisks = append(h.pastDisks, disk{h.disk.memory, slices.Clone(h.disk.builds), h.disk.savedAt})
-	}
-	h.disk.memory, h.disk.savedAt = memory, h.w.now()
+	h.pastDisks = append(h.pastDisks, disk{h.disk.memory, slices.Clone(h.disk.builds)})
+	h.disk.memory = memory
 }
 
 func (h *host) VerifyTime(string) time.Duration { return h.w.between(5*ms, 300*ms) }
@@ -149,8 +134,6 @@ type store struct {
 	builds []string
 	// copied is what the other store had when this one last caught up with it.
 	copied []string
-	// slowdowns counts the faults that keep it from copying.
-	slowdowns int
 }
 
 func (w *run) addStore(n *api.Node) {
@@ -158,9 +141,6 @@ func (w *run) addStore(n *api.Node) {
 	s.Store = w.AddStore(w.newProcess(n), s)
 	w.stores = append(w.stores, s)
 	w.every(700*ms, func() {
-		if s.slowdowns > 0 {
-			return
-		}
 		for _, other := range w.stores {
 			if other != s && s.Talks(other.Process) && !slices.Equal(other.builds, s.copied) {
 				s.copied = other.builds

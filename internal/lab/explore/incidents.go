@@ -118,11 +118,10 @@ type IncidentReport struct {
 // RunIncidents plays a shift. Unlike Run, it goes on after a violation.
 func RunIncidents(s Shift, trace io.Writer) IncidentReport {
 	w := newRun(s.seed, busyPace, trace)
-	w.has, w.endures, w.nodesNeverFail = Mix{Canaries: true, Reverts: true}, true, true
+	w.has, w.endures = Mix{Canaries: true, Reverts: true}, true
 	w.spec.Source.OnCulprit, w.spec.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, revertsPerHour
 	w.spec.Policy = &api.Policy{WavesPercent: []float64{50, 100}, BakeMs: bake.Milliseconds(), Canary: canaryRule(2)}
 	w.populate(fleetSize{controllers: 1, relays: 1, hosts: countedHosts, canaries: 2 * canaryGroups, builders: builders})
-	w.AuditEvery *= 64 // Each audit encodes thousands of commits.
 	w.people.mergeFix()
 	w.converge()
 
@@ -130,7 +129,7 @@ func RunIncidents(s Shift, trace io.Writer) IncidentReport {
 	for _, incident := range s.incidents {
 		lastEnd = max(lastEnd, incident.end())
 		for _, down := range incident.spells {
-			w.after(down.from, func() { w.playOutage(world.Outage{Of: incident.of}, down.to-down.from) })
+			w.after(down.from, func() { w.playOutage(incident.of, down.to-down.from) })
 		}
 	}
 	w.keepMerging(rand.New(rand.NewPCG(s.seed, 2)), began+s.length, s.longest)
@@ -150,9 +149,9 @@ func RunIncidents(s Shift, trace io.Writer) IncidentReport {
 	return w.measureIncidents(s, began)
 }
 
-func (w *run) playOutage(outage world.Outage, length time.Duration) {
-	w.note("outage of %s for %v", outage.Of, length)
-	end := w.BeginOutage(outage)
+func (w *run) playOutage(of string, length time.Duration) {
+	w.note("outage of %s for %v", of, length)
+	end := w.BeginOutage(world.Outage{Of: of})
 	w.activeFaults++
 	w.after(length, func() {
 		end()

@@ -26,8 +26,6 @@ func (p *people) drawDefect() *defect {
 	d := &defect{kind: pick(p.run, kinds), after: p.between(0, 700*ms)}
 	if p.has[Stages] && p.chance(0.5) {
 		d.stage = 1 + p.Random.IntN(2)
-	} else if p.has[Processors] && p.chance(0.5) {
-		d.processor = rareProcessor
 	}
 	return d
 }
@@ -51,9 +49,6 @@ func (p *people) merge() {
 	if p.has[UntidyGit] && p.chance(0.3) {
 		p.counts[Merges]++
 		c.merged = []string{fmt.Sprint("side-", len(p.source.commits)+1)}
-	}
-	if p.has[Holding] {
-		p.declareOrder(c)
 	}
 	p.push("an author", c)
 }
@@ -132,7 +127,7 @@ func (p *people) ship() {
 	if earlier := pick(p.run, p.source.builds); p.chance(0.2) && !earlier.failsToCompile() {
 		b = earlier
 	}
-	p.publishWhole(b)
+	p.publish(&api.RegisterBuildRequest{Build: b.id})
 	p.after(400*ms, func() {
 		p.order(&api.Command{Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Build: b.id, DespiteFreeze: true}}})
 	})
@@ -192,16 +187,6 @@ func (p *people) keepActing() {
 		add(2, p.changeSecret)
 		add(3, p.rollBackSecret)
 	}
-	if p.has[Holding] {
-		add(len(menu)/6, p.hold)
-		add(len(menu)/8, p.free)
-	}
-	if p.has[Pins] {
-		share := len(menu)
-		add(share/2, p.pin)
-		add(share/10, p.unpinOne)
-		add(share/4, p.pickRef)
-	}
 	if p.has[StopFirst] {
 		add(6, p.changeReplace)
 	}
@@ -223,11 +208,6 @@ func (p *people) keepActing() {
 func (p *people) repair() {
 	p.pass(30 * time.Second)
 	p.thaw()
-	p.endHolds()
-	p.unpinAll()
-	if p.has[LostHosts] {
-		p.orderCount(api.ChangeNodeRequest_ACTION_INCLUDE, false, "region!=none")
-	}
 	p.repairSettings()
 	p.mergeFix()
 }

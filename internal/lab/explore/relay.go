@@ -17,8 +17,6 @@ type relay struct {
 	*world.Relay
 	w      *run
 	stolen bool
-	// recoveredAt is when it last stopped being stolen.
-	recoveredAt time.Duration
 	// sent has the goals and permits that each host has been sent, for a thief to replay.
 	sent map[*world.Host][]*api.RelayToHost
 }
@@ -31,7 +29,7 @@ func (w *run) addRelay(n *api.Node) {
 
 // ToHost lets a thief withhold goals, delay permits, and replay old messages.
 func (r *relay) ToHost(h *world.Host, m *api.RelayToHost, send func(*api.RelayToHost)) {
-	if worthReplaying := m.Permit != nil || len(m.Goals) > 0; worthReplaying && !r.w.nodesNeverFail {
+	if m.Permit != nil || len(m.Goals) > 0 {
 		r.sent[h] = append(r.sent[h], m)
 	}
 	switch {
@@ -53,11 +51,6 @@ func (r *relay) ToHost(h *world.Host, m *api.RelayToHost, send func(*api.RelayTo
 func (r *relay) ToLeader(honest *api.ToLeader) *api.ToLeader {
 	if !r.stolen {
 		return honest
-	}
-	for _, h := range r.w.hosts {
-		if r.Serves(h.Host) {
-			h.misreportedAt = r.w.now()
-		}
 	}
 	m, all := proto.CloneOf(honest), roaring.New()
 	all.AddRange(1, uint64(len(r.w.hosts))+1)

@@ -27,10 +27,6 @@ func (r repository) Ancestry(_, id string) (ids []string) {
 
 // Build sends each command only once, so that a fault can lose it and the leader has to hand the commit out again.
 func (r repository) Build(job *world.Job) {
-	if job.Ref != "" {
-		r.buildRef(job)
-		return
-	}
 	done, leftOut := &api.FinishCommitRequest{}, r.source.lookUp(job.Without)
 	finish := func() {
 		r.people.send(job.Finish(done))
@@ -39,19 +35,14 @@ func (r repository) Build(job *world.Job) {
 		job.End()
 	}
 	c := r.source.commits[job.Tip]
-	if job.Base != "" {
-		leftOut, done.With = r.leaveOutForProbe(job)
-		r.checker.noteProbe(job, leftOut)
-	} else {
-		c.builtWithout = append(c.builtWithout, leftOut)
-	}
+	c.builtWithout = append(c.builtWithout, leftOut)
 	b, clean := r.source.buildWithout(c, leftOut)
 	if done.Conflicts = !clean; done.Conflicts {
 		done.ConflictsWith = idsOf(c.build.conflictsOfLeavingOut(leftOut))
 		r.after(1200*ms, finish)
 		return
 	}
-	if len(leftOut) > 0 && job.Base == "" && !job.Lacks(scenario.OfGit) {
+	if len(leftOut) > 0 && !job.Lacks(scenario.OfGit) {
 		done.BuiltFrom = "own-" + fleet.Short(b.id)
 		b.pushed = true
 	}
@@ -60,28 +51,18 @@ func (r repository) Build(job *world.Job) {
 		r.checker.noteRound(r.source.commits[job.Commit], pair{b, control})
 		r.compile(job, control, func(failure string) {
 			if done.ControlFailure = failure; failure == "" && job.PublishControl {
-				done.ControlBuild = r.people.publishPart(job, control)
+				done.ControlBuild = control.id
+				r.people.publish(&api.RegisterBuildRequest{Build: control.id, Commit: job.Commit, Attempt: job.Attempt})
 			}
 		})
 	}
 	r.compile(job, b, func(failure string) {
 		if done.Failure = failure; failure == "" {
-			done.Build = r.people.publishPart(job, b)
+			done.Build = b.id
+			r.people.publish(&api.RegisterBuildRequest{Build: b.id, Commit: job.Commit, Attempt: job.Attempt})
 		}
 		r.after(1200*ms, finish)
 	})
-}
-
-func (r repository) leaveOutForProbe(job *world.Job) (leftOut []*commit, with []string) {
-	tip := r.source.commits[job.Tip]
-	var since []string
-	for c := tip.parent; c != nil && c.id != job.Base; c = c.parent {
-		since = slices.Insert(since, 0, c.id)
-	}
-	without, with := job.LeaveOutForProbe(since, func(without []string) []string {
-		return idsOf(tip.build.conflictsOfLeavingOut(r.source.lookUp(without)))
-	})
-	return r.source.lookUp(without), with
 }
 
 // compile plays one run of the build command.

@@ -13,7 +13,6 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/sim/swarmsim"
 	"github.com/fleetwave/fleetwave/internal/lab/world"
@@ -44,8 +43,6 @@ type run struct {
 	spec *api.Service
 	// endures is set if the run goes on after a violation.
 	endures bool
-	// nodesNeverFail is set if no fault will bring back an old disk or message. A long run would keep gigabytes of those.
-	nodesNeverFail bool
 
 	// storming is set while faults and orders are being drawn.
 	storming bool
@@ -54,8 +51,6 @@ type run struct {
 	activeFaults int
 	// calmSince is when a fault was last undone.
 	calmSince time.Duration
-	// diskLag is what a slow disk adds to each of a controller's entries.
-	diskLag map[*world.Process]time.Duration
 	// onSuccessProposed is set by a fault that waits for that moment.
 	onSuccessProposed func(*world.Term)
 
@@ -119,7 +114,7 @@ func (w *run) newProcess(n *api.Node) *world.Process {
 	return p
 }
 
-func (w *run) Delay(p *world.Process, op world.Operation) time.Duration {
+func (w *run) Delay(_ *world.Process, op world.Operation) time.Duration {
 	switch op {
 	case world.Election:
 		takes := time.Second
@@ -127,8 +122,6 @@ func (w *run) Delay(p *world.Process, op world.Operation) time.Duration {
 			takes += tendEvery
 		}
 		return takes
-	case world.Commit:
-		return w.diskLag[p] + w.between(delays[op].least, delays[op].most)
 	case world.Launch:
 		return w.between(10*ms, pick(w, w.pace.launch))
 	}
@@ -161,10 +154,7 @@ func (w *run) Behaviour(h *world.Host, release *api.Release) scenario.Behaviour 
 		return scenario.Behaviour{Kind: scenario.CrashOnStart}
 	}
 	host := w.hostNamed[h.Name]
-	for _, d := range w.source.buildOf[fleet.NamedBuild(release)].defects {
-		if d.processor != "" && d.processor != h.Processor {
-			continue
-		}
+	for _, d := range w.source.buildOf[release.Build].defects {
 		if d.stage == 0 || d.stage == host.stage() && !host.isCanary() {
 			return scenario.Behaviour{Kind: d.kind, S: scenario.Seconds(d.after.Seconds())}
 		}

@@ -90,9 +90,8 @@ type change struct {
 	// undone says that a rollout which brought it to some hosts was undone, and rejected that it was the only change in a rollout
 	// that has been shown to have failed.
 	undone, rejected bool
-	// rolledBack says that an operator has rolled this version of the secret back, and replaces has those in whose place it came back.
-	rolledBack bool
-	replaces   []string
+	// returnedTo says that an operator has rolled the secret back to this version.
+	returnedTo bool
 }
 
 // noteChange follows the commit of an order that may change the settings.
@@ -104,49 +103,25 @@ func (c *checker) noteChange(cmd *api.Command) {
 	}
 }
 
-// checkSecretRollback follows each command that is carried out. After a rollback of the secret, no host may be given that version again.
+// checkSecretRollback follows each command that is carried out. After a rollback of the secret, no host may be given its newest version.
 func (c *checker) checkSecretRollback(cmd *api.Command) {
 	svc, takenBack := c.w.service(), c.newestSecret
 	c.newestSecret = marksOf(svc.Stable().GetRun())[1]
 	if r := svc.Running(); r != nil && r.StageIndex == 0 {
 		c.newestSecret = marksOf(r.Release.Run)[1]
 	}
-	if cmd.GetRollback().GetSecret() != "" && svc.ChangedIndex == c.w.Log.Truth.Index() {
-		c.w.counts[SecretRollbacks]++
-		bad, earlier := c.changes[takenBack], c.changes[c.newestSecret]
-		c.unseenRollbacks = append(c.unseenRollbacks, secretRollback{svc.ChangedIndex, svc.Goal.Epoch, takenBack, c.newestSecret, bad, earlier})
-		bad.undone, bad.rolledBack = true, true
-		earlier.replaces = append(earlier.replaces, takenBack)
-		c.changes[c.newestSecret] = earlier
-		c.changes[takenBack] = bad
+	if cmd.GetRollback().GetSecret() == "" || svc.ChangedIndex != c.w.Log.Truth.Index() {
+		return
 	}
+	c.w.counts[SecretRollbacks]++
 	for _, r := range fleet.Releases(svc.Goal) {
-		if mark := marksOf(r.Run)[1]; c.changes[mark].rolledBack {
-			c.w.violate("P5", "the goal has the secret %s, which has been rolled back", mark)
+		if marksOf(r.Run)[1] == takenBack {
+			c.w.violate("P5", "the goal keeps the secret %s, which has been rolled back", takenBack)
 		}
 	}
-}
-
-// A secretRollback is an entry of the log that took one version of the secret back to another, with what was known of both before.
-type secretRollback struct {
-	index, epoch   uint64
-	from, to       string
-	wasFrom, wasTo change
-}
-
-// noteSeen follows a goal that hosts or people may have seen. The rollbacks that led to it must hold, whatever the log loses.
-func (c *checker) noteSeen(goal *api.Goal) {
-	c.unseenRollbacks = slices.DeleteFunc(c.unseenRollbacks, func(r secretRollback) bool { return r.epoch <= goal.Epoch })
-}
-
-// forgetSecretRollbacksAfter follows the loss of entries that were not yet durable. Their orders were never confirmed.
-func (c *checker) forgetSecretRollbacksAfter(index uint64) {
-	for i, r := range slices.Backward(c.unseenRollbacks) {
-		if r.index > index {
-			c.changes[r.from], c.changes[r.to] = r.wasFrom, r.wasTo
-			c.newestSecret, c.unseenRollbacks = r.from, c.unseenRollbacks[:i]
-		}
-	}
+	bad, earlier := c.changes[takenBack], c.changes[c.newestSecret]
+	bad.undone, earlier.returnedTo = true, true
+	c.changes[takenBack], c.changes[c.newestSecret] = bad, earlier
 }
 
 func (c *checker) noteMark(mark string, fresh change) {

@@ -1,11 +1,12 @@
 package explore
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
@@ -18,8 +19,6 @@ type defect struct {
 	after time.Duration
 	// stage is zero for a defect that shows everywhere. Otherwise only the counted hosts of that later stage show it.
 	stage int
-	// processor is set if only the hosts that have it show the defect.
-	processor string
 }
 
 // A commit is one that is, or has been, on the branch.
@@ -46,19 +45,12 @@ type commit struct {
 	// heldAt is when Fleetwave first showed that it had lost a round, or zero. overtaken means that a rollout has left it out.
 	heldAt    time.Duration
 	overtaken bool
-	// inOrder and dependsOn are what its author has declared.
-	inOrder   bool
-	dependsOn []*commit
-	// holdOrders has the orders to hold or free it that have been carried out, even if they have since been lost.
-	holdOrders []*api.Command
 }
 
 // A build is what one tree builds into, or would if it compiled, or else a program that an operator ships. Equal trees give the
 // same build, so a revert can bring back the bytes of an earlier one.
 type build struct {
 	id string
-	// variants has one entry, with no processor, unless the build is a bundle.
-	variants []*api.Variant
 	// changes are the commits whose changes the tree has, oldest first, and unfixed are those of them whose defects it has.
 	changes, unfixed []*commit
 	defects          []*defect
@@ -78,7 +70,7 @@ func (b *build) failsToCompile() bool {
 
 // failsEverywhere reports whether every host would show that the build is bad.
 func (b *build) failsEverywhere() bool {
-	return b.hasDefect(func(d *defect) bool { return d.stage == 0 && d.processor == "" })
+	return b.hasDefect(func(d *defect) bool { return d.stage == 0 })
 }
 
 // lastChange is nil for a build that has no tree, or an empty one.
@@ -110,13 +102,9 @@ type source struct {
 	head    *commit
 	branch  []string
 	commits map[string]*commit
-	// idDigits is set if no id may be the beginning of another.
-	idDigits   int
-	processors []string
 	// builds is in the order in which they were first made.
 	builds  []*build
 	buildOf map[string]*build
-	refs    []*ref
 }
 
 func newSource() *source {
@@ -136,7 +124,7 @@ func (s *source) push(c *commit) {
 	c.number = len(s.commits) + 1
 	changes := undo(s.tree().changes, c.reverts)
 	if c.id = fmt.Sprint("revert-", c.number); c.reverts == nil {
-		c.id, changes = fmt.Sprintf("commit-%0*d", s.idDigits, c.number), append(changes, c)
+		c.id, changes = fmt.Sprint("commit-", c.number), append(changes, c)
 	}
 	c.parent, c.build = s.head, s.buildWith(changes)
 	s.head, s.branch, s.commits[c.id] = c, append(s.branch, c.id), c
@@ -229,8 +217,8 @@ func (s *source) buildByHand(d *defect) *build {
 
 // keep names a build by its content, and returns the first that had that content.
 func (s *source) keep(b *build, content []byte) *build {
-	bundle := s.bundleOf(content)
-	if b.id, b.variants = bundle.Id, bundle.Variants; s.buildOf[b.id] == nil {
+	sum := sha256.Sum256(content)
+	if b.id = hex.EncodeToString(sum[:]); s.buildOf[b.id] == nil {
 		s.builds, s.buildOf[b.id] = append(s.builds, b), b
 	}
 	return s.buildOf[b.id]

@@ -125,9 +125,6 @@ func (c *checker) checkWithdrawnEverywhere(bad *api.Rollout) {
 // checkStageOrder requires that a host activates only what has passed every stage and gate before its own. A withdrawal keeps the newest
 // secrets, so after one a release's code and its secrets may have passed in different releases.
 func (c *checker) checkStageOrder(h *host, release *api.Release) {
-	if c.pinSwitched[release.Id] > 0 {
-		return // An order for these very hosts needs no gate.
-	}
 	for stage := 1; stage <= h.stage() && !h.isCanary(); stage++ {
 		if why := c.whyNotPassed(stage, release); why != "" && !c.passedInParts(stage, release) {
 			c.w.violate("P4", "%s activated build %s%s", h.Name, fleet.Short(release.Build), why)
@@ -139,11 +136,7 @@ func (c *checker) passedInParts(stage int, release *api.Release) bool {
 	passedWith := func(part func(*api.Release) string) bool {
 		return slices.ContainsFunc(c.order.succeeded, func(r *api.Release) bool { return part(r) == part(release) && c.whyNotPassed(stage, r) == "" })
 	}
-	// An operator's order takes a version of the secret as far as the one that it replaces had come.
-	replaces := c.changes[marksOf(release.Run)[1]].replaces
-	if slices.ContainsFunc(c.order.succeeded, func(r *api.Release) bool {
-		return slices.Contains(replaces, marksOf(r.Run)[1]) && c.whyNotPassed(stage, r) == ""
-	}) {
+	if c.changes[marksOf(release.Run)[1]].returnedTo { // An operator's order takes it to every stage that had the later version.
 		return passedWith(codeOf)
 	}
 	withdrawn := slices.ContainsFunc(c.w.service().Rollouts, func(r *api.Rollout) bool { return r.Withdrawal != nil })
@@ -155,7 +148,7 @@ func codeOf(r *api.Release) string {
 	for _, ref := range fleet.SecretRefs(run) {
 		ref.Version, ref.Id = 0, ""
 	}
-	return fleet.ReleaseID(fleet.NamedBuild(r), run)
+	return fleet.ReleaseID(r.Build, run)
 }
 
 func secretsOf(r *api.Release) (ids string) {
@@ -167,7 +160,7 @@ func secretsOf(r *api.Release) (ids string) {
 
 // whyNotPassed ends a sentence about a release that has not passed a stage's gate, or is empty.
 func (c *checker) whyNotPassed(stage int, release *api.Release) string {
-	id := fleet.ReleaseID(fleet.NamedBuild(release), release.Run) // A borrowed host runs its stage's release under the id of a canary run.
+	id := fleet.ReleaseID(release.Build, release.Run) // A borrowed host runs its stage's release under the id of a canary run.
 	spec := c.order.stages[stage]
 	switch since, succeeded := c.order.succeededAt[releaseInStage{id, stage - 1}]; {
 	case !succeeded:

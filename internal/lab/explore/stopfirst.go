@@ -29,9 +29,11 @@ func (c *checker) checkAlone(s *world.Supervisor, started *world.Program) {
 // unhealthy may be its own successor, and so may one that has recovered while the order to stop it was on its way.
 func (c *checker) checkMakingWay(h *host, old *world.Program, known knowledge) {
 	c.w.counts[StopsFirst]++
-	unhealthy := !old.Healthy || c.hasJustRecovered(h, old)
+	periods := c.periods[h]
+	justRecovered := old.FaultNs != 0 && len(periods) > 0 && c.w.now() < periods[len(periods)-1].from+fleet.ExtendedPermitDrain
+	unhealthy := !old.Healthy || justRecovered
 	succeeds := func(r *api.Release) bool {
-		if r == nil || h.disk.find(h.ownVariant(r.Build)) == nil || (r.Id == old.Release.Id && !unhealthy) {
+		if r == nil || h.disk.find(r.Build) == nil || (r.Id == old.Release.Id && !unhealthy) {
 			return false
 		}
 		return mustRunApart(old.Release, r) || (unhealthy && c.mayStopUnhealthy(h, old, known.goal)) || c.mayStopHealthy(h, old, r, known.goal)
@@ -39,11 +41,6 @@ func (c *checker) checkMakingWay(h *host, old *world.Program, known knowledge) {
 	if !known.cutOff && !slices.ContainsFunc(allowed(c.w.service().Goal, h), succeeds) {
 		c.w.violate("P3", "%s stopped the program that was serving, with no successor that needed that", h.Name)
 	}
-}
-
-func (c *checker) hasJustRecovered(h *host, p *world.Program) bool {
-	periods := c.periods[h]
-	return p.FaultNs != 0 && len(periods) > 0 && c.w.now() < periods[len(periods)-1].from+fleet.ExtendedPermitDrain
 }
 
 // mayStopUnhealthy reports whether P3 lets a host stop an unhealthy program. A start must have failed beside it, and one of a good release
@@ -62,7 +59,7 @@ func (c *checker) mayStopUnhealthy(h *host, old *world.Program, known *api.Goal)
 func (c *checker) mayStopHealthy(h *host, old *world.Program, next *api.Release, known *api.Goal) bool {
 	isOld := func(r *api.Release) bool { return r.GetId() == old.Release.Id }
 	succeeded := slices.ContainsFunc(c.successes, func(s success) bool { return s.rollout == old.Release.Rollout })
-	withdrawn := slices.Contains(known.GetWithdrawn(), fleet.NamedBuild(old.Release)) || slices.ContainsFunc(c.rollouts, func(r *watched) bool {
+	withdrawn := slices.Contains(known.GetWithdrawn(), old.Release.Build) || slices.ContainsFunc(c.rollouts, func(r *watched) bool {
 		return r.id == old.Release.Rollout && r.withdrawnIn != 0 && r.withdrawnIn <= known.GetEpoch()
 	})
 	rolledBack := !slices.ContainsFunc(allowed(known, h), isOld) && (!succeeded || withdrawn)
@@ -86,9 +83,6 @@ func (c *checker) hasJustStartedElsewhere(h *host, r *api.Release, after time.Du
 // noteWithdrawals dates each rollout that has been taken back. A goal does not list a success that changed only the settings, since its build stays good.
 func (c *checker) noteWithdrawals() {
 	svc := c.w.service()
-	if r := svc.Running(); r != nil {
-		c.watching(r.Id).takenBackAt = 0 // Its rollback may have been lost before it was durable.
-	}
 	for _, r := range svc.Rollouts {
 		if r.Withdrawal == nil && r.Ending.GetOutcome() != api.Outcome_OUTCOME_ROLLED_BACK {
 			continue

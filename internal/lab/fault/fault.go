@@ -125,9 +125,6 @@ func (in *Injector) apply(a *Active) error {
 	if len(a.Nodes) == 0 {
 		return errors.New("no node matches its target")
 	}
-	if a.Spec.Do == scenario.Exclude {
-		return a.addUndo(in.exclude(a))
-	}
 	return inParallel(a.Nodes, func(name string) error { return in.injectOn(a, in.bed.Node(name)) })
 }
 

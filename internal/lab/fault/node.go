@@ -14,7 +14,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
-	"github.com/fleetwave/fleetwave/internal/support/frozenfs/frozentest"
 )
 
 const (
@@ -59,7 +58,7 @@ func (in *Injector) injectOn(a *Active, n *testbed.Node) error {
 			return err
 		}))
 	case scenario.Corrupt:
-		return corrupt(a, n, in.bed.Scenario.Rand("corrupt", a.ID, n.Name))
+		return n.Frozen(func() error { return corrupt(a, n, in.bed.Scenario.Rand("corrupt", a.ID, n.Name)) })
 	case scenario.Lie:
 		stop, err := n.Lie()
 		if err != nil {
@@ -159,33 +158,15 @@ func (in *Injector) adjust(n *testbed.Node, spec *scenario.Fault) (undo func() e
 
 type setting struct{ node, do string }
 
-// corrupt damages what a node has on its disk, and the builds that it has frozen in memory.
+// corrupt flips bytes as a failing disk would: sizes, modes and times stay as they were.
 func corrupt(a *Active, n *testbed.Node, rng *rand.Rand) error {
-	var main []int
-	_ = n.Locked(func(m *machine.Machine) error {
-		if m != nil {
-			main = m.PIDs(machine.Main)
-		}
-		return nil
-	})
-	return n.Frozen(func() error {
-		err := corruptIn(a, n, n.DataDir, "", rng)
-		for _, root := range frozentest.HeldBy(main...) {
-			err = errors.Join(err, frozentest.WhileWritable(root, func() error { return corruptIn(a, n, root+"/", "memory/", rng) }))
-		}
-		return err
-	})
-}
-
-// corruptIn flips bytes as a failing disk would: sizes, modes and times stay as they were.
-func corruptIn(a *Active, n *testbed.Node, dir, label string, rng *rand.Rand) error {
 	type file struct {
 		path string
 		fs.FileInfo
 	}
 	var files []file
 	largest := int64(1)
-	filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+	filepath.WalkDir(n.DataDir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			if info, err := entry.Info(); err == nil {
 				files, largest = append(files, file{path, info}), max(largest, info.Size())
@@ -206,9 +187,9 @@ func corruptIn(a *Active, n *testbed.Node, dir, label string, rng *rand.Rand) er
 		if !flipped {
 			continue
 		}
-		name, _ := filepath.Rel(dir, f.path)
+		name, _ := filepath.Rel(n.DataDir, f.path)
 		a.mu.Lock()
-		a.Files = append(a.Files, n.Name+"/"+label+name)
+		a.Files = append(a.Files, n.Name+"/"+name)
 		a.mu.Unlock()
 	}
 	return nil

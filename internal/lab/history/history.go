@@ -250,7 +250,6 @@ const (
 	Enrol    = "enrol"   // A node whose key was revoked gets another.
 	Restart  = "restart" // The main process gets SIGTERM, and is started again.
 	Overrule = "overrule"
-	HandOver = "hand-over"
 	Backup   = "backup"
 	Restore  = "restore" // From the last backup: whatever was decided since is undone.
 	Refound  = "refound" // A restore from the log of the last leader, which has all that was decided.

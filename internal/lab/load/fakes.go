@@ -79,7 +79,7 @@ func (d *disk) SetNeighbourhood(*api.Neighbourhood)  {}
 func (d *disk) SetLimits(*api.Limits)                {}
 func (d *disk) Changed() <-chan struct{}             { return d.changed }
 func (d *disk) Verify(context.Context, string) error { return nil }
-func (d *disk) Location(string) (dir, frozen string) { return "", "" }
+func (d *disk) Dir(string) string                    { return "" }
 
 func (d *disk) Load() (memories []*api.HostMemory, _ error) {
 	d.mu.Lock()
@@ -98,7 +98,14 @@ func (d *disk) Save(service string, m *api.HostMemory) error {
 	before := d.memories[service]
 	d.memories[service] = m
 	d.mu.Unlock()
-	d.timeline.noteGoal(d.timeline.parse(before.GetGoal()), d.timeline.parse(m.Goal), d.host)
+	// A host may skip a goal that a later one replaced. Both then count as received.
+	was, is := d.timeline.stepOf(before.GetGoal(), d.host), d.timeline.stepOf(m.Goal, d.host)
+	if was.Build != is.Build {
+		was.Stage = 0
+	}
+	for stage := was.Stage + 1; stage <= is.Stage; stage++ {
+		d.timeline.note(step{is.Build, stage})
+	}
 	return nil
 }
 

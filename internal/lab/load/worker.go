@@ -9,7 +9,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -29,8 +28,8 @@ const (
 	// enrolling is how many hosts of one worker enrol at once.
 	enrolling = 128
 
-	// A worker's memory limit is the base plus so much per host, and per further service on each. It collects garbage only at that limit.
-	workerBaseBytes, bytesPerHost, bytesPerService = 256 << 20, 400 << 10, 40 << 10
+	// A worker's memory limit is the base plus so much per host. It collects garbage only at that limit.
+	workerBaseBytes, bytesPerHost = 256 << 20, 400 << 10
 
 	workerEnv = "FLEETWAVE_LOAD_WORKER"
 )
@@ -45,7 +44,7 @@ func ServeWorker() {
 	}
 	serveProfiles()
 	server := rpc.NewServer()
-	if err := server.Register(&Worker{hosts: map[int]powerSwitch{}}); err != nil {
+	if err := server.Register(&Worker{hosts: map[int]*host{}}); err != nil {
 		panic(err)
 	}
 	server.ServeConn(pipes{os.Stdin, os.Stdout})
@@ -69,18 +68,12 @@ type pipes struct {
 type Worker struct {
 	timeline timeline
 	mu       sync.Mutex
-	hosts    map[int]powerSwitch
+	hosts    map[int]*host
 }
-
-type powerSwitch struct{ on, off func() }
 
 type host struct {
 	agent.Host
 	stop func()
-}
-
-func warnings() *slog.Logger {
-	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 }
 
 // An Enrolment lists the hosts that a worker is to run, by index.
@@ -91,7 +84,7 @@ type Enrolment struct {
 
 // Enrol has each host make a key, enrol, and start at once.
 func (c *Worker) Enrol(e Enrolment, _ *struct{}) error {
-	log := warnings()
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(enrolling)
 	for _, i := range e.Hosts {
@@ -105,7 +98,7 @@ func (c *Worker) Enrol(e Enrolment, _ *struct{}) error {
 			h.start()
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.hosts[i] = powerSwitch{on: h.start, off: func() { h.stop() }}
+			c.hosts[i] = h
 			return nil
 		})
 	}
@@ -121,19 +114,17 @@ func (h *host) start() {
 
 // Stop switches off those of the hosts that are in this worker.
 func (c *Worker) Stop(hosts []int, _ *struct{}) error {
-	return c.each(hosts, func(h powerSwitch) { h.off() })
+	return c.each(hosts, func(h *host) { h.stop() })
 }
 
 // Start switches them on again.
-func (c *Worker) Start(hosts []int, _ *struct{}) error {
-	return c.each(hosts, func(h powerSwitch) { h.on() })
-}
+func (c *Worker) Start(hosts []int, _ *struct{}) error { return c.each(hosts, (*host).start) }
 
-func (c *Worker) each(hosts []int, do func(powerSwitch)) error {
+func (c *Worker) each(hosts []int, do func(*host)) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, i := range hosts {
-		if h, isHere := c.hosts[i]; isHere {
+		if h := c.hosts[i]; h != nil {
 			do(h)
 		}
 	}
@@ -194,31 +185,16 @@ type parsedGoal struct {
 	shares fleet.Shares
 }
 
-// parse takes a goal that a host has opened already, or nil.
-func (d *timeline) parse(signed *api.Signed) *parsedGoal {
+// stepOf returns how far a goal takes a host.
+func (d *timeline) stepOf(signed *api.Signed, host uint32) step {
 	known, ok := d.goals.Load(string(signed.GetSignature()))
 	if !ok {
 		g := new(parsedGoal)
-		_ = proto.Unmarshal(signed.GetBody(), &g.Goal)
+		_ = proto.Unmarshal(signed.GetBody(), &g.Goal) // the host has opened it already
 		g.shares = fleet.Partition(&g.Goal)
 		known, _ = d.goals.LoadOrStore(string(signed.GetSignature()), g)
 	}
-	return known.(*parsedGoal)
-}
-
-// noteGoal records that a host has gone from one goal to another. It may have skipped some, which then count as received too.
-func (d *timeline) noteGoal(before, after *parsedGoal, host uint32) {
-	was, is := before.stepOf(host), after.stepOf(host)
-	if was.Build != is.Build {
-		was.Stage = 0
-	}
-	for stage := was.Stage + 1; stage <= is.Stage; stage++ {
-		d.note(step{is.Build, stage})
-	}
-}
-
-// stepOf returns how far a goal takes a host.
-func (g *parsedGoal) stepOf(host uint32) step {
+	g := known.(*parsedGoal)
 	switch a := g.shares.Of(host); {
 	case fleet.HasCandidate(&g.Goal, a):
 		return step{a.Release.Build, assigned}
@@ -241,6 +217,5 @@ func hostNode(i int) *api.Node {
 	return n
 }
 
-func regionName(i int) string     { return fmt.Sprint("region", i) }
-func teamName(i int) string       { return fmt.Sprint("team", i) }
-func isTeams(service string) bool { return strings.HasPrefix(service, "team") }
+func regionName(i int) string { return fmt.Sprint("region", i) }
+func teamName(i int) string   { return fmt.Sprint("team", i) }

@@ -27,8 +27,6 @@ type Config struct {
 	Within func(func() error) error
 	// Exited, if set, is called if the main process exits by itself.
 	Exited func(status string)
-	// Unwatched says to look at an agent's memory only when Usage is called.
-	Unwatched bool
 }
 
 // A Machine is safe for concurrent use.
@@ -44,7 +42,6 @@ type Machine struct {
 	main         int // 0 while there is none
 	cpu          map[processID]time.Duration
 	peakRSSBytes int64
-	mapsShared   bool // the main process has been seen with shared memory
 	// holds counts, for a process, the faults that keep it frozen when the rest of the machine is thawed.
 	holds map[processID]int
 }
@@ -73,14 +70,7 @@ func Boot(c Config) (*Machine, error) {
 	if err := c.Within(m.init.Start); err != nil {
 		return nil, err
 	}
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		m.listen(news, c.Exited)
-	}()
-	if slices.Contains(c.Command, "agent") && !c.Unwatched {
-		go m.sampleMemory(ended)
-	}
+	go m.listen(news, c.Exited)
 	return m, nil
 }
 
@@ -141,11 +131,15 @@ func (m *Machine) PIDs(s Scope) []int {
 
 // withLaunched returns a main process and, if it is a launcher, the agent that it runs. The two have the same arguments.
 func withLaunched(main int) []int {
+	arguments := func(pid int) string {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		return string(text)
+	}
 	own := arguments(main)
-	if !slices.Contains(own, "agent") {
+	if !strings.Contains(own, "\x00agent\x00") {
 		return []int{main}
 	}
-	return append([]int{main}, slices.DeleteFunc(children(main), func(pid int) bool { return !slices.Equal(arguments(pid), own) })...)
+	return append([]int{main}, slices.DeleteFunc(children(main), func(pid int) bool { return arguments(pid) != own })...)
 }
 
 // InitPID is the process that all the others descend from.
@@ -206,41 +200,16 @@ func (m *Machine) Usage() (u Usage) {
 			m.cpu[s.processID] = s.cpu
 		}
 	}
-	u.RSSBytes = m.noteMemory(main)
+	var peak int64
+	for _, pid := range main {
+		u.RSSBytes, peak = u.RSSBytes+RSSBytes(pid), peak+memoryBytes(pid, "VmHWM")
+	}
+	m.peakRSSBytes = max(m.peakRSSBytes, peak)
 	for _, cpu := range m.cpu {
 		u.CPU += cpu
 	}
 	u.PeakRSSBytes = m.peakRSSBytes
 	return u
-}
-
-// noteMemory returns the memory of some processes, and keeps the peak. The caller holds mu.
-func (m *Machine) noteMemory(pids []int) (rss int64) {
-	var mark int64
-	for _, pid := range pids {
-		peak, withShared := peakRSSBytes(pid)
-		rss, mark, m.mapsShared = rss+RSSBytes(pid), mark+peak, m.mapsShared || withShared
-	}
-	if m.peakRSSBytes = max(m.peakRSSBytes, rss); !m.mapsShared {
-		m.peakRSSBytes = max(m.peakRSSBytes, mark)
-	}
-	return rss
-}
-
-// sampleMemory finds the peak of an agent, whose high-water mark is useless once it has mapped a build.
-func (m *Machine) sampleMemory(ended <-chan struct{}) {
-	const every = 250 * time.Millisecond
-	for {
-		select {
-		case <-ended:
-			return
-		case <-time.After(every):
-		}
-		main := m.PIDs(Main)
-		m.mu.Lock()
-		m.noteMemory(main)
-		m.mu.Unlock()
-	}
 }
 
 // Close ends everything on the machine.

@@ -8,10 +8,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/prometheus/procfs"
-
-	"github.com/fleetwave/fleetwave/internal/support/proc"
 )
 
 const (
@@ -77,7 +73,7 @@ func kill(list func() []int) error {
 // A processID identifies a process even after its PID is reused.
 type processID struct {
 	pid   int
-	began uint64
+	began string
 }
 
 type stat struct {
@@ -87,9 +83,21 @@ type stat struct {
 	cpu       time.Duration
 }
 
-func readStat(pid int) (stat, bool) {
-	s, err := proc.Of(pid, procfs.Proc.Stat)
-	return stat{processID{s.PID, s.Starttime}, s.State, s.PPID, time.Duration(s.UTime+s.STime) * tick}, err == nil
+func readStat(pid int) (s stat, ok bool) {
+	// These are the positions after the name, which may hold anything.
+	const state, parent, user, system, began = 0, 1, 11, 12, 19
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := strings.Fields(string(text[strings.LastIndexByte(string(text), ')')+1:]))
+	if len(fields) <= began {
+		return s, false
+	}
+	s = stat{processID: processID{pid, fields[began]}, state: fields[state]}
+	s.parent, _ = strconv.Atoi(fields[parent])
+	for _, field := range []int{user, system} {
+		ticks, _ := strconv.ParseInt(fields[field], 10, 64)
+		s.cpu += time.Duration(ticks) * tick
+	}
+	return s, true
 }
 
 // Follow returns a function that reports whether a process is still alive, even if its PID is used again.
@@ -101,15 +109,13 @@ func Follow(pid int) (alive func() bool) {
 	}
 }
 
-// peakRSSBytes is the kernel's own high-water mark, and whether that counts shared memory by now.
-func peakRSSBytes(pid int) (peak int64, withShared bool) {
-	status, _ := proc.Of(pid, procfs.Proc.NewStatus)
-	return int64(status.VmHWM), status.RssShmem > 0
-}
-
-func arguments(pid int) []string {
-	words, _ := proc.Of(pid, procfs.Proc.CmdLine)
-	return words
+// memoryBytes reads one of the sizes in a process's status.
+func memoryBytes(pid int, field string) int64 {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, rest, _ := strings.Cut(string(status), field+":")
+	var kib int64
+	fmt.Sscan(rest, &kib)
+	return kib << 10
 }
 
 // CPU is the user and system time of one living process.
@@ -118,19 +124,22 @@ func CPU(pid int) time.Duration {
 	return s.cpu
 }
 
-// RSSBytes is the memory of one process, or zero if that has ended. It leaves out shared memory, such as the builds that an agent has mapped.
-func RSSBytes(pid int) int64 {
-	status, _ := proc.Of(pid, procfs.Proc.NewStatus)
-	return int64(status.VmRSS - status.RssShmem)
-}
+// RSSBytes is the memory of one process, or zero if that has ended.
+func RSSBytes(pid int) int64 { return memoryBytes(pid, "VmRSS") }
 
 // MeterCores returns a function that says what percentage of all the computer's cores has been in use since.
 func MeterCores() (busyPercent func() float64) {
 	read := func() (idle, all float64) {
-		stat, _ := proc.OfHost(procfs.FS.Stat)
-		t := stat.CPUTotal
-		idle = t.Idle + t.Iowait
-		return idle, idle + t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal
+		const idleField, waitField, fields = 3, 4, 8
+		text, _ := os.ReadFile("/proc/stat")
+		words := strings.Fields(string(text))
+		for i := 0; i < fields && i+1 < len(words); i++ {
+			ticks, _ := strconv.ParseFloat(words[i+1], 64)
+			if all += ticks; i == idleField || i == waitField {
+				idle += ticks
+			}
+		}
+		return idle, all
 	}
 	idleBefore, allBefore := read()
 	return func() float64 {

@@ -3,8 +3,10 @@ package machine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -19,8 +21,8 @@ var supervisorCommand = []string{"fleetwave", "supervisor", "serve"}
 
 // runsCommand reports whether a process's command line begins with some words.
 func runsCommand(pid int, words []string) bool {
-	args := arguments(pid)
-	return len(args) >= len(words) && slices.Equal(args[:len(words)], words)
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	return strings.HasPrefix(string(text), strings.Join(words, "\x00")+"\x00")
 }
 
 // KillOwnSupervisor sends SIGKILL to the nearest supervisor among the ancestors of this process.

@@ -23,10 +23,8 @@ var Bugs = []Bug{
 		Edits: []Edit{
 			{"internal/distribution/cache/link.go", "\tdirty.add(l.path, allChunks, 0)\n", ""},
 			{"internal/distribution/cache/link.go", "\tdefer l.writer.dirty.add(l.path, allChunks, len(piece))\n", ""},
-			// A link's parity is synced, and could give the host its fallback.
-			{"internal/distribution/cache/protect.go", "if !c.IsWhole() {", "if !c.IsWhole() || c.link.Load() != nil {"},
-			// Taking a link out of the page cache, as the background check does, writes it too.
-			{"internal/distribution/cache/chain.go", "\t\tc.cache.disk.evict(filepath.Join(below.files.tree.dir, linkName))\n", ""},
+			// A link's mirror is synced, and would give the host its fallback.
+			{"internal/distribution/cache/mirror.go", "|| !c.IsWhole() {", "|| !c.IsWhole() || c.link.Load() != nil {"},
 		},
 		Check: scenario("host-chains-cut-off"),
 	},
@@ -118,7 +116,6 @@ var Bugs = []Bug{
 		Name: "trim-the-canary-bake", Promise: "P6", What: "a canary run passes after a quarter of its bake",
 		Edits: []Edit{
 			{"internal/control/rollout/canaryrun.go", "r.healthyFor(fleet.Millis(r.policy.BakeMs))", "r.healthyFor(fleet.Millis(r.policy.BakeMs / 4))"},
-			{"internal/control/rollout/canaryrun.go", "HealthyForMs: r.policy.BakeMs,", "HealthyForMs: r.policy.BakeMs / 4,"},
 			{"internal/control/state/canaries.go", "+side.BakeMs", "+side.BakeMs/4"},
 		},
 		Check: scenario("long-canary-bake"),
@@ -169,7 +166,7 @@ var Bugs = []Bug{
 	{
 		Name: "hold-whatever-the-round-shows", Promise: "P9", What: "a commit that passes its round is held all the same",
 		Edits: []Edit{{"internal/control/judge/trial.go", "\t\treturn api.Round_OUTCOME_PASSED", "\t\treturn api.Round_OUTCOME_LOST"}},
-		Check: []string{"explore", "--with", "canaries,reverts,outages", "--seeds", "100"},
+		Check: []string{"incidents", "--count", "40"},
 	},
 	{
 		Name: "show-a-held-commit-as-live", Promise: "P9", What: "a commit counts as shipped by a release that lacks it",
@@ -182,32 +179,17 @@ var Bugs = []Bug{
 		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "40"},
 	},
 	{
-		Name: "overtake-a-migration", Promise: "P9", What: "a commit under source.in_order is left out like any other",
-		Edits: []Edit{{"internal/control/judge/guard.go", "return api.Hold_GUARD_IN_ORDER", "return unguarded"}},
-		Check: []string{"explore", "--with", "holding,reverts", "--seeds", "40"},
-	},
-	{
-		Name: "ignore-depends-on", Promise: "P9", What: "a commit ships without the held one that its trailer names",
-		Edits: []Edit{{"internal/control/judge/guard.go", "if declared || conflicting {", "if declared && false || conflicting {"}},
-		Check: []string{"explore", "--with", "holding,reverts", "--seeds", "20"},
-	},
-	{
-		Name: "ship-an-unpushed-tree", Promise: "P9", What: "a tree that leaves commits out ships although nobody can fetch it",
-		Edits: []Edit{{"internal/control/state/commits.go", `&& e.Settled.GetBuiltFrom() == ""`, "&& false"}},
-		Check: []string{"explore", "--with", "holding,reverts,outages", "--seeds", "40"},
-	},
-	{
 		Name: "revert-at-once", Promise: "P9", What: "a culprit is reverted without waiting for source.revert_after",
 		Edits: []Edit{{"internal/control/judge/verdict.go", "e.Trial.GetBegan().GetFleetMs()+b.RevertAfter.Milliseconds()", "0"}},
 		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "40"},
 	},
 	{
-		Name: "keep-the-sides", Promise: "P9", What: "each round gives the suspect the hosts that it has failed on, so one sick host can have a sound commit named",
+		Name: "keep-the-sides", Promise: "P5", What: "each round gives the suspect the hosts that it has failed on, so one sick host can convict",
 		Edits: []Edit{
 			{"internal/control/rollout/trials.go", "sides[len(sides)-1-i].Hosts", "sides[i].Hosts"},
 			{"internal/control/judge/verdict.go", "oneHost := t.OnHosts && len(t.LostOn) < 2", "oneHost := false"},
 		},
-		Check: []string{"explore", "--with", "canaries,reverts,sick-canary", "--seeds", "40"},
+		Check: []string{"explore", "--with", "canaries", "--seeds", "40"},
 	},
 	{
 		Name: "convict-on-one-round", Promise: "P9", What: "the first round of a trial is enough for a conviction",
@@ -220,7 +202,7 @@ var Bugs = []Bug{
 	{
 		Name: "ignore-the-control", Promise: "P9", What: "a commit that fails to build loses its round although its control fails too",
 		Edits: []Edit{{"internal/control/state/trials.go", "done.ControlBuild, done.ControlFailure)", `done.ControlBuild, "")`}},
-		Check: []string{"explore", "--with", "holding,reverts,outages", "--seeds", "100"},
+		Check: []string{"incidents", "--count", "10"},
 	},
 	{
 		Name: "believe-the-relay", Promise: "P11", What: "a canary run fails on a relay's word, without the hosts' proofs",

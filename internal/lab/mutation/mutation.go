@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -57,7 +56,7 @@ func (b Bug) Overlay(root, dir string) (string, error) {
 	return overlay, os.WriteFile(overlay, text, 0o644)
 }
 
-// Catch builds the binaries with the bug in dir, runs the check there, and returns the violation that it found.
+// Catch builds both binaries with the bug in dir, runs the check there, and returns the violation that it found.
 func (b Bug) Catch(ctx context.Context, root, dir string) (violation string, err error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
@@ -66,11 +65,7 @@ func (b Bug) Catch(ctx context.Context, root, dir string) (violation string, err
 	if err != nil {
 		return "", err
 	}
-	programs, args := "./cmd/fleetwave-lab", b.Check
-	if args[0] == "run" {
-		programs, args = "./cmd/...", slices.Concat(args, []string{"--out", dir})
-	}
-	build := exec.CommandContext(ctx, "go", "build", "-trimpath", "-overlay", overlay, "-o", dir, programs)
+	build := exec.CommandContext(ctx, "go", "build", "-trimpath", "-overlay", overlay, "-o", dir, "./cmd/...")
 	build.Dir = root
 	if out, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w: %s", err, out)
@@ -78,35 +73,20 @@ func (b Bug) Catch(ctx context.Context, root, dir string) (violation string, err
 	lab := filepath.Join(dir, "fleetwave-lab")
 	defer os.Remove(lab)
 	defer os.Remove(filepath.Join(dir, "fleetwave"))
-
-	broken, log := regexp.MustCompile(`VIOLATION.*\b(`+b.Promise+`\b.*)`), filepath.Join(dir, "check.log")
-	var logged []byte
-	for _, batch := range inBatches(args) {
-		check := exec.CommandContext(ctx, lab, batch...)
-		check.Dir = root
-		out, failed := check.CombinedOutput()
-		logged = append(logged, out...)
-		if err := os.WriteFile(log, logged, 0o644); err != nil {
-			return "", err
-		}
-		if found := broken.FindSubmatch(out); failed != nil && found != nil {
-			return string(found[1]), nil
-		}
+	args := b.Check
+	if args[0] == "run" {
+		args = slices.Concat(args, []string{"--out", dir})
 	}
-	return "", fmt.Errorf("no violation of %s was found: see %s", b.Promise, log)
-}
-
-// inBatches divides a check's seeds among commands that play ever more of them, since most bugs show in the first few.
-func inBatches(check []string) (batches [][]string) {
-	flag := slices.Index(check, "--seeds")
-	if flag < 0 {
-		return [][]string{check}
+	check := exec.CommandContext(ctx, lab, args...)
+	check.Dir = root
+	out, failed := check.CombinedOutput()
+	log := filepath.Join(dir, "check.log")
+	if err := os.WriteFile(log, out, 0o644); err != nil {
+		return "", err
 	}
-	seeds, _ := strconv.Atoi(check[flag+1])
-	for first := 0; first < seeds; {
-		size := min(1+first/2, seeds-first)
-		batches = append(batches, slices.Concat(check[:flag], []string{"--first", strconv.Itoa(first), "--seeds", strconv.Itoa(size)}, check[flag+2:]))
-		first += size
+	found := regexp.MustCompile(`VIOLATION.*\b(` + b.Promise + `\b.*)`).FindSubmatch(out)
+	if failed == nil || found == nil {
+		return "", fmt.Errorf("no violation of %s was found: see %s", b.Promise, log)
 	}
-	return batches
+	return string(found[1]), nil
 }

@@ -26,12 +26,3 @@ func TestEveryPromiseHasABugThatStillApplies(t *testing.T) {
 		}
 	}
 }
-
-func TestBatchesPlayEachSeedOnce(t *testing.T) {
-	got := fmt.Sprint(inBatches([]string{"explore", "--seeds", "6", "--with", "pins"}))
-	want := "[[explore --first 0 --seeds 1 --with pins] [explore --first 1 --seeds 1 --with pins] " +
-		"[explore --first 2 --seeds 2 --with pins] [explore --first 4 --seeds 2 --with pins]]"
-	if got != want {
-		t.Errorf("the batches are %s", got)
-	}
-}

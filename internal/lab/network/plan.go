@@ -18,7 +18,7 @@ const (
 
 // A Plan spreads a fleet over separate machines. Each works it out for itself, from the scenario alone.
 type Plan struct {
-	// Machines has one for each rack, in the scenario's order, and then one for each server that is kept apart.
+	// Machines has one for each rack, in the scenario's order.
 	Machines []Machine
 	ips      map[string]netip.Addr
 }
@@ -30,8 +30,7 @@ type Machine struct {
 	Nodes []scenario.Node
 }
 
-// NewPlan deals each region's controllers, stores and relays over its racks. Builders go with the first store or, if they
-// have links of their own, on the last machine of its region.
+// NewPlan deals each region's controllers, stores and relays over its racks. Builders go with the first store.
 func NewPlan(f *scenario.Fleet) (*Plan, error) {
 	p := &Plan{ips: map[string]netip.Addr{}}
 	first, dealt := map[string]int{}, map[string]int{}
@@ -50,28 +49,22 @@ func NewPlan(f *scenario.Fleet) (*Plan, error) {
 		switch n.Role {
 		case scenario.Host:
 		case scenario.Builder:
-			if index = p.MachineOf(scenario.FirstStore); f.BuilderMbit > 0 {
-				index = first[n.Region] + f.Region(n.Region).Racks - 1
-			}
+			index = p.MachineOf(scenario.FirstStore)
 		default:
-			if f.ServersApart {
-				index, p.Machines = len(p.Machines), append(p.Machines, Machine{Region: n.Region})
-				break
-			}
 			index = first[n.Region] + dealt[n.Region]%f.Region(n.Region).Racks
 			dealt[n.Region]++
 		}
-		p.place(f, n, index)
+		p.place(n, index)
 	}
 	return p, nil
 }
 
 // place gives a node the address that plugging it in will.
-func (p *Plan) place(f *scenario.Fleet, n scenario.Node, index int) {
+func (p *Plan) place(n scenario.Node, index int) {
 	m, prefix := &p.Machines[index], prefixOf(index)
 	segments, last := map[string]bool{}, netip.Addr{}
 	for _, other := range m.Nodes {
-		if segments[segmentOf(f, other)] = true; segmentOf(f, other) == segmentOf(f, n) {
+		if segments[segmentOf(other)] = true; segmentOf(other) == segmentOf(n) {
 			last = p.ips[other.Name]
 		}
 	}

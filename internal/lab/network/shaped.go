@@ -157,13 +157,13 @@ func (n *shaped) Attach(node scenario.Node) (Endpoint, error) {
 }
 
 // segmentOf names the segment of its region that a node is on.
-func segmentOf(fleet *scenario.Fleet, node scenario.Node) string {
-	switch {
-	case node.Role == scenario.Host:
+func segmentOf(node scenario.Node) string {
+	switch node.Role {
+	case scenario.Host:
 		return node.RackName()
-	case node.Role == scenario.Store:
+	case scenario.Store:
 		return node.Name
-	case node.Role == scenario.Builder && fleet.BuilderMbit == 0:
+	case scenario.Builder:
 		return scenario.FirstStore
 	}
 	return ""
@@ -172,17 +172,13 @@ func segmentOf(fleet *scenario.Fleet, node scenario.Node) string {
 func (n *shaped) plug(node scenario.Node, ns *namespace, device string) (ip netip.Addr, err error) {
 	r, spec := n.regions[node.Region], n.fleet.Region(node.Region)
 	p, model := &port{link: link{mbit: spec.HostMbit}}, segment{}
-	switch {
-	case node.Role == scenario.Host:
+	switch node.Role {
+	case scenario.Host:
 		model = segment{isRack: true, uplink: link{mbit: spec.RackUplinkMbit}}
-	case node.Role == scenario.Builder && n.fleet.BuilderMbit > 0:
-		p.mbit = n.fleet.BuilderMbit
-	case node.Role == scenario.Store, node.Role == scenario.Builder:
+	case scenario.Store, scenario.Builder:
 		p.mbit, model = 0, segment{isStore: true, uplink: link{mbit: n.fleet.StoreMbit}}
-	case n.fleet.ControlMbit > 0:
-		p.mbit = n.fleet.ControlMbit
 	}
-	if p.segment, err = n.segment(r, segmentOf(n.fleet, node), model); err != nil {
+	if p.segment, err = n.segment(r, segmentOf(node), model); err != nil {
 		return ip, err
 	}
 	ip = p.segment.last.Next()

@@ -36,7 +36,6 @@ type buildMeter struct {
 	newest uint64
 	// written has what each node's disk wrote during the step, for the nodes that have one of their own.
 	written map[string]int64
-	cpu     result.CPUTimes
 }
 
 type counters struct {
@@ -100,8 +99,8 @@ func (m *buildMeter) add(commit *api.Commit, build *api.Build) {
 	m.builds[commit.Build] = b
 }
 
-// countCosts measures CPU time, and what the disks write, until the context ends.
-func (m *buildMeter) countCosts(ctx context.Context) {
+// countWrites measures what the disks write until the context ends.
+func (m *buildMeter) countWrites(ctx context.Context) {
 	read := func() map[string]int64 {
 		counts := map[string]int64{}
 		for _, n := range slices.Concat(m.Nodes(scenario.Store), m.service.CountedHosts()) {
@@ -114,9 +113,8 @@ func (m *buildMeter) countCosts(ctx context.Context) {
 		}
 		return counts
 	}
-	before, cpuBefore := read(), m.CPUTimes()
+	before := read()
 	<-ctx.Done()
-	m.cpu = m.CPUTimes().Since(cpuBefore)
 	m.written = read()
 	for name := range m.written {
 		m.written[name] -= before[name]
@@ -137,16 +135,14 @@ func (m *buildMeter) sent(b readyBuild, since time.Duration) (share float64, kno
 }
 
 // measure fills in the figures for builds and their costs.
-func (m *buildMeter) measure(out *result.Step) {
+func (m *buildMeter) measure(out *result.Commits) {
 	var seconds, shares []float64
-	var builtBytes int64
 	costs := result.Costs{SizeBytes: m.service.SizeBytes()}
 	for _, b := range m.builds {
 		if b.ready == 0 {
 			continue
 		}
 		costs.Builds++
-		builtBytes += b.sizeBytes
 		if share, known := m.sent(b, b.registered); known {
 			costs.Sent = append(costs.Sent, share)
 		}
@@ -161,10 +157,6 @@ func (m *buildMeter) measure(out *result.Step) {
 	out.BuiltToReady, out.BuilderCopies = result.Median(seconds), result.Median(shares)
 	costs.StoreBytes, costs.HostBytes = m.writtenBy(m.Nodes(scenario.Store)), m.writtenBy(m.service.CountedHosts())
 	out.SetCosts(costs)
-	if out.SwitchesPerHost != nil && costs.Builds > 0 {
-		switches := *out.SwitchesPerHost * float64(len(m.service.CountedHosts()))
-		out.RoleCPU = m.cpu.ByRole(m.work(builtBytes/int64(costs.Builds), costs.Builds, switches))
-	}
 }
 
 func (m *buildMeter) writtenBy(nodes []*testbed.Node) (all []int64) {

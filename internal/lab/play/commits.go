@@ -49,7 +49,7 @@ func (c *commits) act(ctx context.Context) {
 	defer stop()
 	meters.Go(func() { c.built.readCounters(metering) })
 	meters.Go(func() { c.built.readBuilds(metering) })
-	meters.Go(func() { c.built.countCosts(metering) })
+	meters.Go(func() { c.built.countWrites(metering) })
 	meters.Go(func() { c.bars.keepReading(metering) })
 
 	for i, at := range c.Scenario.MergeTimes(c.number) {
@@ -132,9 +132,7 @@ func (c *commits) list(ctx context.Context) error {
 func (c *commits) successes() (all []branch.Success) {
 	for _, r := range c.service.Rollouts(c.began()) {
 		if testbed.Outcome(r.Rollout) == scenario.Succeeded {
-			all = append(all, branch.Success{
-				Commit: r.Release.GetCommit(), At: r.EndSeen, Build: r.Release.GetBuild(), Program: c.service.ProgramOf(r.Release.GetBuild()),
-			})
+			all = append(all, branch.Success{Commit: r.Release.GetCommit(), At: r.EndSeen, Program: c.service.ProgramOf(r.Release.GetBuild())})
 		}
 	}
 	return all
@@ -183,14 +181,13 @@ func (c *commits) measure(record *result.Record, out *result.Step) {
 	out.Floor = result.Of(float64(c.Scenario.CommitsFloor(c.spec.Commits)))
 	if err := c.service.ReadBranch(func(b *branch.Branch) {
 		out.Commits = b.Figures(c.number, successes, func(id string) *api.Commit { return c.known[id] })
-		out.WithAllCounted = b.WithAllCounted(c.number, successes, c.Scenario.Service(c.service.Name), record)
 		out.Barred = b.Positions(c.number, c.bars.wasBarred)
 	}); err != nil {
 		c.Violation("%v", err)
 	}
 	out.Ending, out.MostExposed = c.endings(record, rollouts)
 	record.MeasureHosts(out.Commits, c.service.Name, c.began(), c.ended())
-	c.built.measure(out)
+	c.built.measure(out.Commits)
 	for _, r := range rollouts {
 		if out.Rollouts++; testbed.Outcome(r.Rollout) == scenario.RolledBack {
 			out.RolledBack++

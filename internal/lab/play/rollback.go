@@ -134,7 +134,6 @@ func (s *rollback) measure(record *result.Record, out *result.Step) {
 	r := s.rollout()
 	out.Rollout, out.Reason = r.GetId(), s.reason
 	out.Transfer = s.meter.figures(max(r.GetPrevious().GetSizeBytes(), 1))
-	out.RoleCPU = s.meter.cpu.ByRole(s.work(r.GetPrevious().GetSizeBytes(), 0, float64(len(s.meter.hosts))))
 	out.Ending = &result.Ending{MissingHosts: []string{}}
 	if s.committed > 0 {
 		out.Seconds = result.Seconds(s.committed - s.began())

@@ -5,7 +5,6 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
@@ -18,8 +17,6 @@ type ship struct {
 	*step
 	bundle   *testbed.Bundle
 	shipment atomic.Pointer[testbed.Shipment]
-	// replaceable means that the controllers have been told to let commits replace the build.
-	replaceable bool
 }
 
 func (s *ship) act(ctx context.Context) {
@@ -29,22 +26,8 @@ func (s *ship) act(ctx context.Context) {
 
 func (s *ship) finish(ctx context.Context) {
 	if awaitFor(ctx, s.patience(), func() bool { return s.state().Decided() }) && s.state().Rollout != "" {
-		s.letCommitsReplace(ctx)
 		awaitFor(ctx, s.patience(), func() bool { return s.outcome() != unknown })
 	}
-}
-
-// letCommitsReplace says that the step's build is no hotfix, since the service's commits would otherwise wait. It ends no freeze.
-func (s *ship) letCommitsReplace(ctx context.Context) {
-	if !s.service.HasSource() || s.replaceable {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, s.patience())
-	defer cancel()
-	s.replaceable = testbed.PlainOrder(ctx, func(key string) error {
-		_, err := s.API.Thaw(ctx, &api.ServiceOrder{Key: key, Service: s.service.Name, ReplaceHotfix: true, FrozenBecause: "none"})
-		return err
-	}) == nil
 }
 
 func (s *ship) state() testbed.ShipState {
@@ -76,7 +59,6 @@ func (s *ship) measure(record *result.Record, out *result.Step) {
 	out.Rollout, out.Reason = r.GetId(), cmp.Or(r.GetEnding().GetReason(), s.state().Error)
 	out.Floor = result.Of(float64(s.Scenario.ShipFloor(s.service.Name, s.bundle.SizeBytes)))
 	out.Transfer = s.meter.figures(s.bundle.SizeBytes)
-	out.RoleCPU = s.meter.cpu.ByRole(s.work(out.SizeBytes, 1, float64(len(out.Finished))))
 	out.Ending, _ = s.endings(record, s.rollouts())
 	if r.GetEnding() != nil {
 		out.Seconds = result.Seconds(r.EndSeen - s.began())

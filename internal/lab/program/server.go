@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -20,7 +19,6 @@ import (
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
-	"github.com/prometheus/procfs"
 
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
@@ -87,7 +85,7 @@ func Serve(dir string, killSupervisor func() error) error {
 		s.log(clock.Boot(), history.Crashed, err)
 		return err
 	}
-	b := s.Behaviour.ThisTime(rand.Float64)
+	b := s.Behaviour
 	if !Applies(b, s.Hosts, s.self.Host, os.Getenv(EnvRegion)) {
 		b = scenario.Behaviour{Kind: scenario.Healthy}
 	}
@@ -202,13 +200,14 @@ func load(dir string, started time.Duration) *server {
 
 // forked is when the kernel made this process, on the boot clock.
 func forked() time.Duration {
-	const tick = 10 * time.Millisecond
-	self, err := procfs.Self()
-	if err != nil {
+	const tick, startTimeField = 10 * time.Millisecond, 19
+	stat, _ := os.ReadFile("/proc/self/stat")
+	fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))
+	if len(fields) <= startTimeField {
 		return 0
 	}
-	stat, _ := self.Stat()
-	return time.Duration(stat.Starttime) * tick
+	ticks, _ := strconv.ParseInt(fields[startTimeField], 10, 64)
+	return time.Duration(ticks) * tick
 }
 
 func (s *server) log(at time.Duration, what string, detail error) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,8 +36,6 @@ type Change struct {
 	Fixes []int    `json:"fixes,omitempty"`
 	// Amendments counts the later commits that have changed this file, so as to conflict with its own.
 	Amendments int `json:"amendments,omitempty"`
-	// Needs is the position, in its step, of a change without which this one does not build, although git sees no conflict.
-	Needs int `json:"needs,omitempty"`
 	// Takes is how long the build lasts at least.
 	Takes scenario.Seconds `json:"takes_s"`
 }
@@ -109,16 +106,7 @@ func (t Tree) Recipe() Recipe {
 			shown = *c.Fault
 		}
 	}
-	if t.lacksANeed() {
-		shown = Conduct{Behaviour: scenario.Behaviour{Kind: scenario.BuildFails}}
-	}
 	return Recipe{Payload: payload, Behaviour: shown.Behaviour, Hosts: shown.Hosts}
-}
-
-func (t Tree) lacksANeed() bool {
-	return slices.ContainsFunc(t, func(c *Change) bool {
-		return c.Needs != 0 && !slices.ContainsFunc(t, func(other *Change) bool { return other.Step == c.Step && other.Position == c.Needs })
-	})
 }
 
 // Build is a service's build command: it makes the program of a checkout in dir. It fails if there is an outage of builds as it
@@ -130,7 +118,7 @@ func Build(checkout, dir, cache string) error {
 		return err
 	}
 	recipe := tree.Recipe()
-	switch recipe.Behaviour.ThisTime(rand.Float64).Kind {
+	switch recipe.Behaviour.Kind {
 	case scenario.BuildFails:
 		err = errors.New("this commit does not compile, as the scenario says")
 	case scenario.BuildFlaky:

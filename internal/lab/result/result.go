@@ -98,7 +98,6 @@ type Step struct {
 	Floor   Number `json:"floor_s,omitempty"`
 	Seconds Number `json:"seconds"`
 	*Transfer
-	*RoleCPU
 	*Ending
 	*Commits
 }
@@ -140,23 +139,15 @@ type Commits struct {
 	Held []int `json:"held"`
 	// Reverted has the positions of the culprits that Fleetwave reverted, and of the commits that went with them.
 	Reverted []int `json:"reverted"`
-	// RevertedAfter is the longest time from a commit's merge to Fleetwave's revert of it.
-	RevertedAfter Number `json:"reverted_after_s,omitempty"`
-	// Overtaken has the positions of the sound commits that a later commit shipped before.
-	Overtaken []int `json:"overtaken,omitempty"`
 	// Barred has those of the commits of which any build was barred, whether or not the fault was their own.
 	Barred []int `json:"barred"`
 	// NeverSound has those of the commits that could not ship, because the step ended before a fault that they cannot do without was fixed.
 	NeverSound []int `json:"never_sound,omitempty"`
-	// NeedABadOne has those of the commits that have shipped, and that needs_percent had tied to a bad one. MergeToHealthy leaves them out.
-	NeedABadOne []int `json:"need_a_bad_one,omitempty"`
 	// SwitchesPerHost and HostsOnBadBuilds leave out the canaries.
 	SwitchesPerHost  Number `json:"switches_per_host"`
 	HostsOnBadBuilds int    `json:"hosts_on_bad_builds"`
 	BuiltToReady     Number `json:"built_to_ready_s"`
 	BuilderCopies    Number `json:"builder_copies"`
-	// Builds counts those that became ready, probes and both sides of rounds included. Only the simulator sees them all.
-	Builds Number `json:"builds"`
 	// WholeUploads counts the builds of which a builder sent more than half.
 	WholeUploads Number `json:"whole_uploads"`
 	// HostWrittenCopies is what the mean counted host wrote to its disk, over the build's size for each of its switches.
@@ -166,8 +157,6 @@ type Commits struct {
 	// MostExposed is the most hosts that any one rolled-back build started on.
 	MostExposed    int    `json:"hosts_exposed_max"`
 	MergeToHealthy Spread `json:"merge_to_healthy_s"`
-	// WithAllCounted is MergeToHealthy with the hosts that are out of the count, but not their reboots. It is absent if none can be out.
-	WithAllCounted *Spread `json:"with_all_counted_s,omitempty"`
 	// Each holds, for every commit in order, the time until a success contained it, whether or not the commit was sound.
 	Each []Number `json:"each_commit_s"`
 }

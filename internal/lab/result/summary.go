@@ -23,27 +23,14 @@ func (r *Result) Summary() string {
 			line("    wan_copies_per_region=%s copies_per_rack=%s store_copies=%s host_copies=%s cpu_s_per_gb=%s",
 				show(t.WANCopiesPerRegion), show(t.CopiesPerRack), show(t.StoreCopies), show(t.HostCopies), show(t.CPUPerGB))
 		}
-		if c := s.RoleCPU; c != nil {
-			line("    agent_cpu_s_per_gb=%s store_cpu_s_per_gb=%s builder_cpu_s_per_gb=%s",
-				show(c.AgentCPUPerGB), show(c.StoreCPUPerGB), show(c.BuilderCPUPerGB))
-		}
 		if c := s.Commits; c != nil {
 			m := c.MergeToHealthy
 			line("    merge_to_healthy_s p50=%s p99=%s max=%s rollouts=%d culprits=%v held=%v",
 				show(m.P50), show(m.P99), show(m.Max), c.Rollouts, c.Culprits, c.Held)
-			if all := c.WithAllCounted; all != nil {
-				line("    with_all_counted_s p50=%s p99=%s max=%s", show(all.P50), show(all.P99), show(all.Max))
-			}
 			line("    reverted=%v barred=%v switches_per_host=%s hosts_on_bad_builds=%d built_to_ready_s=%s builder_copies=%s",
 				c.Reverted, c.Barred, show(c.SwitchesPerHost), c.HostsOnBadBuilds, show(c.BuiltToReady), show(c.BuilderCopies))
-			line("    builds=%s whole_uploads=%s host_written_copies=%s store_written_copies=%s",
-				show(c.Builds), show(c.WholeUploads), show(c.HostWrittenCopies), show(c.StoreWrittenCopies))
-			if len(c.Held) > 0 {
-				line("    overtaken=%v reverted_after_s=%s", c.Overtaken, show(c.RevertedAfter))
-			}
-			if len(c.NeedABadOne) > 0 {
-				line("    not counted, since they need a bad commit: %v", c.NeedABadOne)
-			}
+			line("    whole_uploads=%s host_written_copies=%s store_written_copies=%s",
+				show(c.WholeUploads), show(c.HostWrittenCopies), show(c.StoreWrittenCopies))
 			if len(c.NeverSound) > 0 {
 				line("    not counted, since the fault under them was never fixed: %v", c.NeverSound)
 			}

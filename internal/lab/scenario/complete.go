@@ -119,9 +119,6 @@ func (c *completion) fleet() {
 	c.within("builders", float64(*f.Builders), maxServers)
 	c.within("relays_per_region", float64(f.RelaysPerRegion), maxServers)
 	c.within("disk_mb_s", f.DiskMBPerS, maxNumber)
-	c.within("builder_mbit", f.BuilderMbit, maxNumber)
-	c.within("control_mbit", f.ControlMbit, maxNumber)
-	c.within("probe_every_s", float64(f.ProbeEvery), maxNumber)
 	c.within("wan_cap_mbit", f.WANCapMbit, maxNumber)
 	c.within("host_memory_mb", f.HostMemoryMB, maxNumber)
 	c.need(min(f.Cores.Store, f.Cores.Builder, f.Cores.Host) >= 0, "cores cannot be negative")
@@ -195,8 +192,6 @@ func (c *completion) service(s *Service) {
 	orDefault(&s.RevertAfter, s.Deadline*600/2700)
 	c.time("revert_after_s", &s.RevertAfter)
 	c.time("ignore_silent_s", &s.IgnoreSilent)
-	c.time("ignore_slow_s", &s.IgnoreSlow)
-	c.need(s.IgnoreSlow == 0 || s.IgnoreSilent > 0, "ignore_slow_s needs ignore_silent_s")
 	orDefault(&s.OnCulprit, OnCulpritWait)
 	c.oneOf("on_culprit", s.OnCulprit, OnCulpritWait, OnCulpritRevert)
 	c.within("canary.groups", float64(s.Canary.Groups), maxServers)
@@ -225,7 +220,7 @@ func (c *completion) step(s Step) {
 			s.Ship.Behaviour = c.behaviourBefore(s)
 		}
 		c.behaviour(&s.Ship.Behaviour)
-		c.need(s.Ship.Behaviour.Conflicts == 0 && s.Ship.Behaviour.Chance == 0, "conflicts and chance are for bad commits only")
+		c.need(s.Ship.Behaviour.Conflicts == 0, "conflicts is for bad commits only")
 		kind := s.Ship.Behaviour.Kind
 		c.need(kind != BuildFails && kind != BuildFlaky, "%s is for commits only", kind)
 		c.within("read_s", float64(s.Ship.Shipper.Read), maxNumber)
@@ -275,14 +270,12 @@ func (c *completion) commits(s *Commits) {
 	}
 	c.content(&s.Content)
 	c.behaviour(&s.Behaviour)
-	c.within("needs_percent", s.NeedsPercent, 100)
-	c.need(s.Behaviour.Conflicts == 0 && s.Behaviour.Chance == 0, "conflicts and chance are for bad commits only")
+	c.need(s.Behaviour.Conflicts == 0, "conflicts is for bad commits only")
 	for _, position := range slices.Sorted(maps.Keys(s.Bad)) {
 		c.need(position >= 1 && position <= s.Count, "bad names position %d, but there are %d commits", position, s.Count)
 		bad := s.Bad[position]
 		c.behaviour(&bad)
 		c.within("conflicts", float64(bad.Conflicts), maxCommits)
-		c.within("chance", bad.Chance, 1)
 		s.Bad[position] = bad
 	}
 }
@@ -291,8 +284,6 @@ func (c *completion) content(v *Content) {
 	orDefault(&v.Kind, Fresh)
 	c.oneOf("content.kind", v.Kind, Fresh, Edit, Relink, Same, File)
 	c.need((v.Kind == File) == (v.Path != ""), "content.path goes with the kind file, and with no other")
-	c.need(v.SizeMB == 0 || v.Kind == Fresh, "content.size_mb goes with the kind fresh, and with no other")
-	c.within("content.size_mb", v.SizeMB, maxNumber)
 	if v.Kind == Relink {
 		v.Shifts = true
 		orDefault(&v.EveryBytes, 256)
@@ -369,10 +360,9 @@ func (c *completion) when(f *Fault) {
 func (c *completion) fault(f *Fault) {
 	t := &f.Target
 	c.oneOf("do", f.Do, Kill, Pause, PowerLoss, Wipe, OldDisk, Isolate, Partition, Slow, Delay, SlowDisk, DiskFull,
-		Corrupt, Lie, ClockSkew, Join, Outage, Exclude)
+		Corrupt, Lie, ClockSkew, Join, Outage)
 	c.time("for_s", f.For)
 	c.need(f.Do == Outage || f.Of == "" && f.Flap == 0, "of and flap_s go with an outage, and with no other fault")
-	c.need(f.Do == Exclude || !f.UntilBack, "until_back goes with exclude, and with no other fault")
 	switch f.Do {
 	case Outage:
 		c.oneOf("of", f.Of, OfStart, OfHealth, OfRequests, OfBuilds, OfGit)
@@ -382,8 +372,6 @@ func (c *completion) fault(f *Fault) {
 			c.regions("target.region", t.Region)
 		}
 		return
-	case Exclude:
-		c.oneOf("target.role of an exclusion", string(t.Role), string(Host))
 	case OldDisk:
 		c.positive("age_s", float64(f.Age))
 	case Slow:

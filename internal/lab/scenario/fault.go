@@ -27,8 +27,6 @@ const (
 	Join      = "join"
 	// Outage takes down something outside Fleetwave, for every service.
 	Outage = "outage"
-	// Exclude is an operator's order about all of its hosts. To undo it is to include them.
-	Exclude = "exclude"
 )
 
 // What an outage can be of.
@@ -81,8 +79,6 @@ type Fault struct {
 	Of     string     `json:"of,omitempty"`
 	// Flap makes an outage go down and up by turns, for that long each. It begins down.
 	Flap Seconds `json:"flap_s,omitempty"`
-	// UntilBack makes an exclusion end by itself.
-	UntilBack bool `json:"until_back,omitempty"`
 
 	// A file may give these two beside `when`. Complete moves them into When.
 	Every Seconds `json:"every_s,omitempty"`

@@ -117,8 +117,7 @@ func TestDraws(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	files, _ := filepath.Glob("../../../scenarios/*.yaml")
-	inFolders, _ := filepath.Glob("../../../scenarios/*/*.yaml")
-	for _, file := range append(files, inFolders...) {
+	for _, file := range files {
 		if _, err := Load(file); err != nil {
 			f.Error(err)
 		}

@@ -80,7 +80,7 @@ func (b *builder) Build(job *world.Job) {
 		control = parent.build
 	}
 	run := func() {
-		if job.Control != "" && (outage || control != nil && control.behaviour.ThisTime(b.Random.Float64).Kind == scenario.BuildFails) {
+		if job.Control != "" && (outage || control != nil && control.behaviour.Kind == scenario.BuildFails) {
 			done.ControlFailure = "exit status 1"
 		}
 		switch {
@@ -88,8 +88,7 @@ func (b *builder) Build(job *world.Job) {
 		case output == nil || parent != nil && control == nil:
 			done = &api.FinishCommitRequest{Conflicts: true, ConflictsWith: done.ConflictsWith}
 			finish()
-		case outage, output.behaviour.ThisTime(b.Random.Float64).Kind == scenario.BuildFails,
-			output.behaviour.Kind == scenario.BuildFlaky && !c.flaked.Swap(true):
+		case outage, output.behaviour.Kind == scenario.BuildFails, output.behaviour.Kind == scenario.BuildFlaky && !c.flaked.Swap(true):
 			done.Failure = "exit status 1"
 			finish()
 		case job.PublishControl && done.ControlFailure == "":
@@ -100,7 +99,7 @@ func (b *builder) Build(job *world.Job) {
 			b.publish(job, output, finish)
 		}
 	}
-	if len(job.Without)+len(job.ControlWithout)+len(job.Base) == 0 {
+	if len(job.Without)+len(job.ControlWithout) == 0 {
 		b.After(gitTime+svc.Build.Duration(), run)
 		return
 	}
@@ -108,9 +107,7 @@ func (b *builder) Build(job *world.Job) {
 		if parent != nil && len(job.ControlWithout) > 0 {
 			control, _ = svc.buildWithout(parent, job.ControlWithout)
 		}
-		if job.Base != "" {
-			output, done.With = svc.buildProbe(job)
-		} else if len(job.Without) > 0 {
+		if len(job.Without) > 0 {
 			if output, done.BuiltFrom = svc.buildWithout(c, job.Without); output == nil {
 				_, done.ConflictsWith = svc.branch.Undo(c.Commit, job.Without)
 			}

@@ -97,20 +97,6 @@ func (svc *service) buildWithout(c *commit, without []string) (b *build, pushed 
 	return b, pushed
 }
 
-// buildProbe returns a probe's build, or nil if git could not make it, and the commits that it needs.
-func (svc *service) buildProbe(job *world.Job) (*build, []string) {
-	c := svc.commits[job.Tip]
-	without, with := job.LeaveOutForProbe(svc.branch.Between(job.Base, job.Tip), func(without []string) []string {
-		_, conflicts := svc.branch.Undo(c.Commit, without)
-		return conflicts
-	})
-	tree, clean := svc.branch.Without(c.Commit, without)
-	if !clean {
-		return nil, nil
-	}
-	return svc.buildOfTree(tree.Recipe(), c.Step), with
-}
-
 func (svc *service) nextCommitID() string {
 	id := sha1.Sum(fmt.Append(nil, svc.Name, len(svc.branch.Commits)))
 	return hex.EncodeToString(id[:])
@@ -159,7 +145,7 @@ func (w *run) serveRequests() {
 func (st *step) successes() (all []branch.Success) {
 	for _, r := range st.service.shown {
 		if r.outcome() == scenario.Succeeded {
-			all = append(all, branch.Success{Commit: cmp.Or(r.Release.BuiltFrom, r.Release.Commit), At: r.endedAt, Build: r.Release.Build})
+			all = append(all, branch.Success{Commit: cmp.Or(r.Release.BuiltFrom, r.Release.Commit), At: r.endedAt})
 		}
 	}
 	return all
@@ -202,7 +188,6 @@ func (st *step) measureCommits(record *result.Record, out *result.Step) {
 	known, _ := st.w.world.Log.Truth.Service(svc.Name)
 	out.Floor = result.Of(float64(st.w.CommitsFloor(st.Commits)))
 	out.Commits = svc.branch.Figures(st.number, st.successes(), known.CommitByID)
-	out.WithAllCounted = svc.branch.WithAllCounted(st.number, st.successes(), st.w.Scenario.Service(svc.Name), record)
 	out.Ending, out.MostExposed = st.endings(record)
 	record.MeasureHosts(out.Commits, svc.Name, st.began, st.ended)
 	for _, r := range st.rollouts() {
@@ -219,7 +204,6 @@ func (st *step) measureCommits(record *result.Record, out *result.Step) {
 		}
 	}
 	out.BuiltToReady, out.BuilderCopies = result.Median(seconds), result.Median(copies)
-	out.Builds = result.Of(float64(st.costs().Builds))
 	out.SetCosts(st.costs())
 	if lost := st.unshipped(); len(lost) > 0 {
 		st.w.violation("P9: step %d: no successful rollout contains the sound commits %v", st.number, lost)

@@ -55,8 +55,8 @@ steps:
 	if got := *with("disk_mb_s", "host_memory_mb: 10\n  disk_mb_s").HostWrittenCopies; got < 1 {
 		t.Errorf("a host with too little memory wrote %v copies", got)
 	}
-	// On one core, hashing and encoding 1 GB take 0.7 + 2.0 s at least.
-	if got := *with("disk_mb_s", "cores: {builder: 1}\n  disk_mb_s").BuiltToReady; got < 2.7 || *plain.BuiltToReady > 2 {
+	// On one core, hashing and encoding 1 GB take 3.5 s at least.
+	if got := *with("disk_mb_s", "cores: {builder: 1}\n  disk_mb_s").BuiltToReady; got < 3.5 || *plain.BuiltToReady > 2 {
 		t.Errorf("a build is ready after %v s on one core, and after %v s on 32", got, *plain.BuiltToReady)
 	}
 	if got := *with("bake_s: 3", "bake_s: 15").BuilderCopies; got <= *plain.BuilderCopies {

@@ -1,17 +1,13 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/lab/branch"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
-	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
@@ -33,8 +29,6 @@ func checkFaults(s *scenario.Scenario) error {
 			lacks = "files"
 		case f.Do == scenario.Wipe && role == scenario.Controller:
 			lacks = "log on a controller's disk"
-		case f.Do == scenario.Slow && role == scenario.Builder:
-			continue
 		case (f.Do == scenario.Slow || f.Do == scenario.SlowDisk || f.Do == scenario.Lie) && !movesBytes:
 			lacks = "links or disks but those of hosts and stores"
 		default:
@@ -222,10 +216,6 @@ func (w *run) strike(f scenario.Fault, nodes []scenario.Node) {
 			w.swarm.Add(n)
 		}
 		w.add(nodes)
-	case scenario.Exclude:
-		exclude, include := program.Exclusion(f, a.Nodes)
-		w.changeCount(exclude)
-		a.undos = append(a.undos, func() { w.changeCount(include) })
 	default:
 		if len(nodes) == 0 {
 			w.violation("a fault (%s) found no node that matches its target", f.Do)
@@ -237,14 +227,6 @@ func (w *run) strike(f scenario.Fault, nodes []scenario.Node) {
 	struck := a.Fault
 	w.record(history.Event{Fault: &struck})
 	w.say("fault", "do", f.Do, "nodes", len(nodes))
-}
-
-func (w *run) changeCount(change *api.ChangeNodeRequest) {
-	w.operator.Order(&api.Command{Kind: &api.Command_ChangeNode{ChangeNode: change}}, func(result state.Result) {
-		if result.Err != nil {
-			w.inDirector(w.operator.Process, func() { w.violation("an order about the count was refused: %v", result.Err) }, func() {})
-		}
-	})
 }
 
 func (w *run) strikeNode(f scenario.Fault, m *machine) (undo func()) {
@@ -274,9 +256,6 @@ func (w *run) strikeNode(f scenario.Fault, m *machine) (undo func()) {
 
 // afflict adds or removes one fault on one of a machine's processes, and brings that into the state that its faults demand.
 func (w *run) afflict(m *machine, p *world.Process, kind string, by int) {
-	if kind == scenario.PowerLoss && by > 0 && m.host != nil {
-		m.bytes.LoseMemory()
-	}
 	if kind == scenario.PowerLoss || kind == scenario.Wipe {
 		kind = scenario.Kill
 	}
@@ -285,8 +264,6 @@ func (w *run) afflict(m *machine, p *world.Process, kind string, by int) {
 	wasDown, inSwarm := p.Down(), p == m.Process && m.bytes != nil
 
 	switch {
-	case kind == scenario.Slow && m.bytes == nil:
-		m.slowedMbit = w.slowedTo(m)
 	case !inSwarm:
 	case kind == scenario.Kill && has(kind) && !wasDown:
 		m.bytes.Kill()
@@ -315,16 +292,6 @@ func (w *run) afflict(m *machine, p *world.Process, kind string, by int) {
 	}
 }
 
-// slowedTo returns the rate of the latest fault on a machine's link, or zero.
-func (w *run) slowedTo(m *machine) (mbit float64) {
-	for _, a := range w.active {
-		if a.Spec.Do == scenario.Slow && slices.Contains(a.Nodes, m.Name) {
-			mbit = a.Spec.Mbit
-		}
-	}
-	return mbit
-}
-
 // setRates gives a host's or a store's link and disk the rates of the latest faults on them, or else their own.
 func (w *run) setRates(p *machine) {
 	mbit, disk := w.Fleet.StoreMbit, w.Fleet.DiskMBPerS
@@ -332,11 +299,15 @@ func (w *run) setRates(p *machine) {
 		mbit = w.Fleet.Region(p.Region).HostMbit
 	}
 	for _, a := range w.active {
-		if a.Spec.Do == scenario.SlowDisk && slices.Contains(a.Nodes, p.Name) {
+		switch {
+		case !slices.Contains(a.Nodes, p.Name):
+		case a.Spec.Do == scenario.Slow:
+			mbit = a.Spec.Mbit
+		case a.Spec.Do == scenario.SlowDisk:
 			disk = a.Spec.MBPerS
 		}
 	}
-	p.bytes.SetRate(cmp.Or(w.slowedTo(p), mbit))
+	p.bytes.SetRate(mbit)
 	p.bytes.SetDiskRate(disk)
 	if h := p.host; h != nil {
 		h.diskRate = disk

@@ -78,14 +78,8 @@ func (h *host) Keep(builds []string) {
 
 func (h *host) VerifyTime(build string) time.Duration {
 	size := h.w.builds[build].size
-	if took := h.bytes.Replay(build); took > 0 {
-		return took + readTime(size, h.diskRate)
-	}
-	if h.bytes.InMemory(build) {
-		return 0
-	}
 	took := h.bytes.Compute(swarmsim.Verifying.Of(size))
-	if slices.Contains(h.recent, build) {
+	if slices.Contains(h.recent, build) || h.bytes.InMemory(build) {
 		return took
 	}
 	return max(took, readTime(size, h.diskRate))

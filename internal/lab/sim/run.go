@@ -72,10 +72,6 @@ type machine struct {
 	gained func(*build)
 	// cores are those of a builder or an operator.
 	cores swarmsim.Processors
-	// slowedMbit is the rate of a builder's link while a fault slows it.
-	slowedMbit float64
-	// avoid is what the leader last told a publisher about the stores.
-	avoid []string
 	// host is nil unless the machine is one.
 	host *host
 }
@@ -125,10 +121,6 @@ func (w *run) add(nodes []scenario.Node) {
 	for _, n := range nodes {
 		if m := w.swarm.Machine(n.Name); m != nil {
 			members = append(members, m.Node)
-		} else if n.Role == scenario.Relay {
-			members = append(members, &api.Node{Name: n.Name, Role: api.Role_ROLE_RELAY, Region: n.Region})
-		} else if n.Role == scenario.Builder {
-			members = append(members, &api.Node{Name: n.Name, Role: api.Role_ROLE_BUILDER, Region: n.Region})
 		}
 	}
 	w.checkSetUp(w.world.Enrol(members))

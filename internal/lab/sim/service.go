@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -105,7 +104,7 @@ func (svc *service) nextPayload(content scenario.Content) program.Payload {
 // payloadOf returns the model of a real payload.
 func (svc *service) payloadOf(of program.Payload) (*payload, error) {
 	if svc.starts[of.Key] == nil {
-		size := cmp.Or(of.SizeBytes, svc.SizeBytes())
+		size := svc.SizeBytes()
 		if of.Path != "" {
 			info, err := os.Stat(of.Path)
 			if err != nil {
@@ -228,20 +227,9 @@ func (svc *service) ship(b *build, shipper scenario.Shipper, then func(rollout s
 			}
 			p.upload(b, nil, func() {})
 			p.Order(&api.Command{Key: startKey, Service: svc.Name, Kind: &api.Command_StartRollout{StartRollout: start}},
-				func(r state.Result) {
-					svc.letCommitsReplaceShipment()
-					then(r.Rollout, r.Err)
-				})
+				func(r state.Result) { then(r.Rollout, r.Err) })
 		})
 	})
-}
-
-// letCommitsReplaceShipment says that a build which was shipped by hand is no hotfix. It ends no freeze.
-func (svc *service) letCommitsReplaceShipment() {
-	if record, err := svc.w.world.Log.Truth.Service(svc.Name); err == nil && record.KeptHotfix() != nil {
-		thaw := &api.ServiceOrder{ReplaceHotfix: true, FrozenBecause: "none"}
-		svc.w.operator.Order(&api.Command{Service: svc.Name, Kind: &api.Command_Thaw{Thaw: thaw}}, func(state.Result) {})
-	}
 }
 
 func (w *run) shippersRead(b *build, shipper scenario.Shipper) time.Duration {

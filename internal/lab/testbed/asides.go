@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -54,8 +53,6 @@ func (s *Service) notePush(ref, id string) error {
 	switch {
 	case ref == "refs/heads/"+branchName || strings.Trim(id, "0") == "" && strings.HasPrefix(ref, ownRefs):
 		return nil
-	case s.CI != nil && strings.HasPrefix(ref, "refs/heads/"+fleet.TreeBranches):
-		return nil // The stand-in CI builds none of those.
 	case !strings.HasPrefix(ref, ownRefs):
 		return fmt.Errorf("P9: Fleetwave pushed to %s of %s, which is not its own", ref, s.Name)
 	}

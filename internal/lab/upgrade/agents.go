@@ -32,7 +32,7 @@ var faultyAgents = map[string]agent{
 		New:  "	defer timer.Stop()\n	time.AfterFunc(10*time.Second, func() { l.post(func() { time.Sleep(time.Hour) }) })\n",
 	}}},
 	"no-programs": {"900.4.0", []mutation.Edit{{
-		File: "internal/host/supervisor/starter/starter.go",
+		File: "internal/host/supervisor/starter.go",
 		Old:  "syscall.Exec(path, ",
 		New:  "syscall.Exec(path+\"-planted\", ",
 	}}},

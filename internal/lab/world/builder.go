@@ -1,7 +1,6 @@
 package world
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -44,17 +43,11 @@ type Job struct {
 	Commit, Tip string
 	Without     []string
 	Attempt     uint32
-	Near        string
 	// Control is set for a round of a trial. That commit is built at the same time.
 	Control string
 	// PublishControl means that the trial is on hosts, which need the control's build too. ControlWithout is what that leaves out.
 	PublishControl bool
 	ControlWithout []string
-	// Base is set for a probe. Its Tip is then applied there, with those of the commits Between the two that it needs.
-	Base    string
-	Between []string
-	// Ref is set for the job of a pin, which has no commit.
-	Ref string
 	// Over is set once the job has ended, or the leader has taken the claim away.
 	Over bool
 
@@ -131,12 +124,6 @@ func (b *builderNode) describe(service string, ids []string) (commits []*api.Com
 		if untidy, ok := b.repository.(UntidyRepository); ok {
 			c.Merged = untidy.Merged(service, id)
 		}
-		if shared, ok := b.repository.(SharedRepository); ok {
-			c.Ignored = shared.Ignores(service, id)
-		}
-		if declarer, ok := b.repository.(Declarer); ok {
-			c.InOrder, c.DependsOn = declarer.Declared(service, id)
-		}
 		commits = append(commits, c)
 	}
 	return commits
@@ -169,30 +156,12 @@ func (b *builderNode) claim() {
 func (b *builderNode) newJob(claim *api.ClaimCommitResponse) *Job {
 	job := &Job{
 		ID: claim.Job, Service: claim.Service.Name, Commit: claim.Commit.Id, Tip: claim.Tree.Commit, Without: claim.Tree.Without,
-		Attempt: fleet.Attempt(claim), Near: fleet.Near(claim), Control: claim.Control, PublishControl: claim.PublishControl, builder: b, Ref: claim.Tree.Ref,
+		Attempt: claim.Commit.Rebuilds + 1, Control: claim.Control, PublishControl: claim.PublishControl, builder: b,
 	}
 	for _, change := range claim.ControlLeaveOut {
 		job.ControlWithout = append(job.ControlWithout, change.Commit)
 	}
-	if len(claim.Probe) > 0 {
-		job.Base, job.Tip = job.Tip, job.Commit
-		for _, change := range claim.Probe[:len(claim.Probe)-1] {
-			job.Between = append(job.Between, change.Commit)
-		}
-	}
 	return job
-}
-
-// LeaveOutForProbe returns what must be taken out of a probe's Tip, given all the commits after its Base and before it, and those that
-// have to stay. The function conflicts returns those of some commits that cannot be taken out.
-func (j *Job) LeaveOutForProbe(since []string, conflicts func(without []string) []string) (without, with []string) {
-	for without = slices.Concat(j.Without, since); ; {
-		needed := slices.DeleteFunc(conflicts(without), func(id string) bool { return !slices.Contains(j.Between, id) })
-		if len(needed) == 0 {
-			return without, with
-		}
-		without, with = slices.DeleteFunc(without, func(id string) bool { return slices.Contains(needed, id) }), append(with, needed...)
-	}
 }
 
 func (j *Job) begin() {
@@ -241,7 +210,6 @@ func (j *Job) Lacks(of string) bool { return j.builder.Lacks(of) }
 // Finish returns the command that reports an outcome of the job.
 func (j *Job) Finish(outcome *api.FinishCommitRequest) *api.Command {
 	outcome.Service, outcome.Commit, outcome.Attempt = j.Service, j.Commit, j.Attempt
-	outcome.Base = j.Base
 	outcome.Without, outcome.Job, outcome.TookMs = j.Without, j.ID, (j.builder.Now() - j.began).Milliseconds()
 	return &api.Command{By: j.builder.Name, Service: j.Service, Kind: &api.Command_FinishCommit{FinishCommit: outcome}}
 }

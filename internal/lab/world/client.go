@@ -92,11 +92,3 @@ func (p *Process) AskForBases(service string, then func(bases []string)) {
 		reply(func() { then(bases) })
 	}, nil)
 }
-
-// AskForStoresToAvoid finds out which stores publishers should try last.
-func (p *Process) AskForStoresToAvoid(then func(stores []string)) {
-	p.call(func(t *Term, reply func(func())) {
-		stores := t.driver.Leader.StoresToAvoid()
-		reply(func() { then(stores) })
-	}, func() {})
-}

@@ -89,7 +89,7 @@ func (h *Host) startAgent() {
 	h.agent = a
 	a.driver = hostdriver.New(hostdriver.Config{
 		Env: a, Identity: identity{h}, Builds: h.disk, Secrets: allSecrets{}, Entropy: entropy{h.Random}, Random: h.Random,
-		Log: h.World.AgentLog.With("host", h.Name), Tracer: h.World.Observer.AgentStarting(h), ProgramProcessor: h.Processor,
+		Log: h.World.AgentLog.With("host", h.Name), Tracer: h.World.Observer.AgentStarting(h),
 	}, h.disk.Load())
 	a.later(0, func() {})
 }

@@ -264,12 +264,6 @@ func (l *Log) elect(c *Controller) {
 // configure tells a new leader what the boot guard would. In every other term, no controller has stayed up to bound the lost time.
 func (l *Log) configure(c *Controller, term uint64) rollout.Config {
 	cfg := rollout.Config{Begin: &api.BeginTerm{LostEntries: l.lostEntries}, Secret: fleetSecret, Entropy: entropy{c.Random}}
-	cfg.LinkedAgo = map[string]time.Duration{}
-	for _, r := range l.w.Relays { // Followers have no links here, so they are taken to have had one to each relay while it ran.
-		if cfg.LinkedAgo[r.Name] = 0; r.Down() {
-			cfg.LinkedAgo[r.Name] = l.w.Clock.Now() - r.stoppedAt
-		}
-	}
 	if l.lostEntries && term%2 == 0 && l.shared.by != nil && len(l.entries) <= l.shared.entries {
 		elapsed := l.w.Clock.Now() - l.shared.at
 		behind := l.shared.reading + elapsed - c.fleetClock.Read(c.boot())

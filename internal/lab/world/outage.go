@@ -15,8 +15,6 @@ import (
 type Outage struct {
 	// Of is one of scenario.OfStart, OfHealth, OfRequests, OfBuilds and OfGit. Region is empty for the whole world.
 	Of, Region string
-	// Node, instead of Region, limits it to one node.
-	Node string
 }
 
 // Killed is the Cause of a crash that is neither the program's own doing nor an outage's.
@@ -40,7 +38,7 @@ func (w *World) BeginOutage(o Outage) (end func()) {
 
 // Lacks reports whether an outage of one kind reaches the process now.
 func (p *Process) Lacks(of string) bool {
-	return p.World.outages[Outage{Of: of}] > 0 || p.World.outages[Outage{Of: of, Region: p.Region}] > 0 || p.World.outages[Outage{Of: of, Node: p.Name}] > 0
+	return p.World.outages[Outage{of, ""}]+p.World.outages[Outage{of, p.Region}] > 0
 }
 
 // KillPrograms kills every program that the host is running, as the kernel does when it runs out of memory.

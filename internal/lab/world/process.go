@@ -43,7 +43,6 @@ type Process struct {
 	// life counts the times that the process has stopped. What an earlier life had planned never happens.
 	life         int
 	down, frozen bool
-	stoppedAt    time.Duration
 	// backlog is what has come due while the process was frozen.
 	backlog []func()
 }
@@ -84,7 +83,7 @@ func (p *Process) Running() bool { return !p.down && !p.frozen }
 func (p *Process) Kill() {
 	if !p.down {
 		p.onStop()
-		p.down, p.backlog, p.stoppedAt = true, nil, p.Now()
+		p.down, p.backlog = true, nil
 		p.life++
 	}
 }

@@ -61,12 +61,6 @@ func (r *Relay) stop() {
 	}
 }
 
-// Serves reports whether a host has a connection to the relay.
-func (r *Relay) Serves(h *Host) bool {
-	end := r.conns[h.Number]
-	return end != nil && !end.up.closed
-}
-
 // finish follows an event. It reports the event's error, and sends hosts what the event has given them.
 func (r *Relay) finish(err error) {
 	if err != nil {

@@ -33,9 +33,9 @@ type Supervisor struct {
 // A Program is one run of a build.
 type Program struct {
 	*api.Program
-	// These are true times. Those in the embedded message are on the host's boot clock.
-	StartedAt, StopAnnouncedAt time.Duration
-	behaviour                  scenario.Behaviour
+	// StartedAt is a true time. Those in the embedded message are on the host's boot clock.
+	StartedAt time.Duration
+	behaviour scenario.Behaviour
 	// sick says that its own behaviour has made it fail its checks for good. failedChecks counts those that it has failed
 	// in a row because of an outage, and monitored says that the next has been scheduled.
 	sick, monitored bool
@@ -58,7 +58,6 @@ const (
 	Recovers       Change = "recovers"
 	TimesOut       Change = "does not get ready in time"
 	Crashes        Change = "crashes"
-	IsDone         Change = "exits with 0"
 	IsStopped      Change = "is stopped"
 )
 
@@ -101,7 +100,7 @@ func (c *supervisorClient) Send(order *api.SupervisorOrder) {
 // announce sends the agent the supervisor's state.
 func (s *Supervisor) announce() {
 	c, process := s.client, s.Host.Programs
-	state := &api.SupervisorState{Version: 1, Done: c.done, AtNs: s.bootNs(), Advertises: true}
+	state := &api.SupervisorState{Version: 1, Done: c.done, AtNs: s.bootNs()}
 	for _, p := range s.Programs {
 		shown := proto.CloneOf(p.Program)
 		if p.failedChecks > 0 || !p.Healthy {
@@ -138,14 +137,6 @@ func (s *Supervisor) obey(order *api.SupervisorOrder) {
 			}
 			p.Phase, p.HealthySinceNs = api.Program_PHASE_SERVING, s.bootNs()
 		}
-	case *api.SupervisorOrder_AnnounceStop:
-		if p := s.serving(); p != nil && p.Id == o.AnnounceStop && p.StopAnnouncedNs == 0 {
-			p.StopAnnouncedNs, p.StopAnnouncedAt = s.bootNs(), s.Host.Programs.Now()
-		}
-	case *api.SupervisorOrder_CancelStop:
-		if p := s.find(o.CancelStop); p != nil {
-			p.StopAnnouncedNs = 0
-		}
 	case *api.SupervisorOrder_Stop:
 		if p := s.find(o.Stop); p != nil && (order.MakeWay == nil || s.bootNs() < order.MakeWay.ByNs) {
 			s.observe(p, IsStopped, order)
@@ -168,18 +159,13 @@ func (s *Supervisor) start(order *api.SupervisorOrder, start *api.StartProgram) 
 	}
 	s.observe(p, Starts, order)
 
-	p.behaviour = process.World.Model.Behaviour(s.Host, start.Release).ThisTime(process.Random.Float64)
+	p.behaviour = process.World.Model.Behaviour(s.Host, start.Release)
 	launch, timeout := process.delay(Launch), fleet.Millis(start.StartTimeoutMs)
 	switch ready := launch + p.behaviour.Start.Duration(); {
 	case p.behaviour.Kind == scenario.CrashOnStart:
 		s.unlessStopped(p, launch, func() { s.crash(p, "") })
 	case process.Lacks(scenario.OfStart):
 		s.unlessStopped(p, launch, func() { s.crash(p, scenario.OfStart) })
-	case p.Release.Run.GetOnce():
-		s.unlessStopped(p, ready, func() {
-			s.observe(p, IsDone, nil)
-			p.Phase, p.Done = api.Program_PHASE_ENDED, true
-		})
 	case p.behaviour.Kind == scenario.NeverReady || ready > timeout:
 		s.unlessStopped(p, timeout, func() { s.timeOut(p, "") })
 	default:

@@ -15,16 +15,6 @@ type UntidyRepository interface {
 	Ancestry(service, commit string) []string
 }
 
-// A Declarer is a repository whose commits may be under source.in_order, or have Depends-On trailers.
-type Declarer interface {
-	Declared(service, commit string) (inOrder bool, dependsOn []string)
-}
-
-// A SharedRepository is one whose commits do not all concern every service.
-type SharedRepository interface {
-	Ignores(service, commit string) bool
-}
-
 // changeSince says how a branch differs from what a leader with some head knows. It is nil if that head is newer than the
 // builder's view of the branch, because another builder has been quicker.
 func (b *builderNode) changeSince(service, known string, branch []string) *api.ObserveCommitsRequest {

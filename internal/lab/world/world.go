@@ -14,7 +14,6 @@ import (
 	"crypto/sha256"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -129,10 +128,7 @@ func New(cfg Config) *World {
 // Enrol makes hosts and stores members of the fleet. Afterwards Log.Truth has each with its number.
 func (w *World) Enrol(nodes []*api.Node) error {
 	if w.memberList == nil {
-		for _, role := range []api.Role{api.Role_ROLE_STORE, api.Role_ROLE_RELAY, api.Role_ROLE_HOST, api.Role_ROLE_BUILDER} {
-			if role == api.Role_ROLE_BUILDER && !slices.ContainsFunc(nodes, func(n *api.Node) bool { return n.Role == role }) {
-				continue
-			}
+		for _, role := range []api.Role{api.Role_ROLE_STORE, api.Role_ROLE_HOST} {
 			token := &api.Token{Hash: []byte{byte(role)}, Role: role, TtlMs: (24 * time.Hour).Milliseconds()}
 			if role == api.Role_ROLE_HOST {
 				token.MaxHosts = fleet.MaxHostNumber

@@ -53,11 +53,7 @@ func (a *app) showAccess(ctx context.Context) error {
 		providers.add(p.Name, p.Issuer, millis(p.SessionMs))
 	}
 	for _, g := range answer.Access.Grants {
-		role := fleet.RoleName(g.Role)
-		if g.Unmerged {
-			role += ",unmerged"
-		}
-		grants.add(role, cmp.Or(strings.Join(g.Services, ","), "all"), g.Provider, describeGrantees(g))
+		grants.add(fleet.RoleName(g.Role), cmp.Or(strings.Join(g.Services, ","), "all"), g.Provider, describeGrantees(g))
 	}
 	return a.showf(answer, "%s\n\n%s\n\nTo sign in (this is no secret):\n  fleetwave login --fleet %s", providers, grants, answer.Fleet)
 }

@@ -33,11 +33,6 @@ func (a *app) applyCommand() *cobra.Command {
 			return usageError("--if-version is about one service, and %s has several", args[0])
 		}
 		// Each service is an order of its own. So all that can be checked is checked before the first is given.
-		if len(services) > 1 {
-			if err := a.checkOrder(ctx, services); err != nil {
-				return refusedError(err)
-			}
-		}
 		applications := make([]application, len(services))
 		for i, service := range services {
 			if applications[i], err = a.prepare(ctx, service, allowStop); err != nil {

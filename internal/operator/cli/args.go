@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // optionalCallTimeout bounds a call whose result the command can do without.
@@ -52,16 +51,15 @@ func required(c *cobra.Command, flags ...string) *cobra.Command {
 
 // parseSelector reads flags such as "region=us-east,eu-west".
 func parseSelector(pairs []string) (*api.Selector, error) {
+	s := &api.Selector{Labels: map[string]*api.Values{}}
 	for _, pair := range pairs {
-		if !strings.Contains(pair, "=") {
+		key, values, ok := strings.Cut(pair, "=")
+		if !ok {
 			return nil, usageError("--label %s must be KEY=VALUE", pair)
 		}
+		s.Labels[key] = &api.Values{AnyOf: append(s.Labels[key].GetAnyOf(), strings.Split(values, ",")...)}
 	}
-	selector, err := fleet.ParseSelector(pairs...)
-	if err != nil {
-		return nil, usageError("--label %w", err)
-	}
-	return selector, nil
+	return s, nil
 }
 
 func (a *app) completeServices(c *cobra.Command, args []string, _ string) (names []string, _ cobra.ShellCompDirective) {

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -38,9 +37,6 @@ func (a *app) whereCommand() *cobra.Command {
 			}
 			found, err := a.client.GetCommit(ctx, &request)
 			if connect.CodeOf(err) == connect.CodeNotFound {
-				if pinned := a.findPinnedCommit(ctx, &request); pinned != nil {
-					return a.show(pinned, func() { a.printPinnedCommit(pinned) })
-				}
 				return fmt.Errorf("%s: if it was pushed just now add --wait 1m, and otherwise see `fleetwave status`",
 					client.Message(err))
 			} else if err != nil {
@@ -150,18 +146,10 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	if found.ForgeTrouble != "" {
 		t.add("Forge", found.ForgeTrouble)
 	}
-	if !found.RunsOnce {
-		t.add("Live on", liveOn(found))
-	}
-	addPinsOfCommit(t, found.Pins)
+	t.add("Live on", liveOn(found))
 	if !commit.GetIgnored() {
 		t.addf("Time", "%s queued, %s building, %s transferring, %s starting, %s baking",
 			millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))
-	}
-	if found.Awaited != nil {
-		t.addf("Order", "it has waited for %s so far, since %s", millis(found.AfterMs), fleet.DescribeAwaited(found.Awaited))
-	} else if found.AfterMs > 0 {
-		t.addf("Order", "it waited %s for earlier services, as part of the time queued", millis(found.AfterMs))
 	}
 	a.printf("%s", t)
 	if len(commit.GetFailedOn()) > 0 && found.Stage == "reverted" {
@@ -277,9 +265,8 @@ func (a *app) commitsCommand() *cobra.Command {
 				bars[bar.Build] = bar.Reason
 			}
 			t := newTable("COMMIT", "SEEN", "BUILD", "SUBJECT", "STATE")
-			for i, c := range list.Commits {
-				state := commitState(c, bars[c.Build], list.Commits[:i]...)
-				t.add(short(c.Id), briefly(c.Seen), short(c.Build), shorten(c.Subject, min(maxSubjectWidth, screenColumns()/3)), state)
+			for _, c := range list.Commits {
+				t.add(short(c.Id), briefly(c.Seen), short(c.Build), shorten(c.Subject, min(maxSubjectWidth, screenColumns()/3)), commitState(c, bars[c.Build]))
 			}
 			return a.showf(list, "%s", t.oneLineEach("`fleetwave where COMMIT`", "BUILD"))
 		}))
@@ -287,22 +274,7 @@ func (a *app) commitsCommand() *cobra.Command {
 	return a.onService(c)
 }
 
-// brokenBelow returns the culprit in a commit's tree since which nothing has built, or nil.
-func brokenBelow(c *api.Commit, earlier []*api.Commit) *api.Commit {
-	for _, e := range slices.Backward(earlier) {
-		switch {
-		case e.Dropped || e.RevertedBy != "" || slices.Contains(c.Without, e.Id):
-		case e.Build != "":
-			return nil
-		case e.CulpritBecause != "" && len(e.FailedOn) > 0:
-			return e
-		}
-	}
-	return nil
-}
-
-func commitState(c *api.Commit, barredBecause string, earlier ...*api.Commit) string {
-	culprit := brokenBelow(c, earlier)
+func commitState(c *api.Commit, barredBecause string) string {
 	switch {
 	case c.Dropped:
 		return "dropped by a force push"
@@ -324,8 +296,6 @@ func commitState(c *api.Commit, barredBecause string, earlier ...*api.Commit) st
 		return fmt.Sprintf("shipped in %s, after %s", c.ShippedIn, between(c.Seen, c.Shipped))
 	case c.Hold != nil:
 		return holdState(c)
-	case len(c.FailedOn) > 0 && culprit != nil:
-		return "held: on top of the culprit " + short(culprit.Id)
 	case len(c.Without) > 0 && len(c.FailedOn) > 0:
 		return "did not build, even without " + short(c.Without[0])
 	case len(c.Without) > 0:
@@ -336,8 +306,6 @@ func commitState(c *api.Commit, barredBecause string, earlier ...*api.Commit) st
 		return "barred: " + barredBecause
 	case c.Canary != nil:
 		return "canary run " + canaryResult(c.Canary) + inTrial(c.Canary)
-	case c.Build != "" && c.Awaited != nil:
-		return "built, and waiting for " + c.Awaited.EarlierService
 	case c.Build != "":
 		return "built"
 	case len(c.FailedOn) > 0:

@@ -11,7 +11,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
-	"github.com/fleetwave/fleetwave/internal/support/datadir"
 )
 
 // These number the layouts of nodes' data folders. A node marks its folder with an empty file that is named for the number, such as
@@ -27,11 +26,8 @@ const (
 // formatOneFolders has a folder that each role made in format 1, which had no mark.
 var formatOneFolders = []string{"raft", "witness", "services", "builds"}
 
-// folderOwners has the roles with a data folder.
-var folderOwners = map[api.Role]*datadir.Owner{
-	api.Role_ROLE_HOST: datadir.Agent, api.Role_ROLE_BUILDER: datadir.Builder,
-	api.Role_ROLE_STORE: datadir.Store, api.Role_ROLE_CONTROLLER: datadir.Controller,
-}
+// otherRolesFiles has a file that an agent, a builder and a store each make.
+var otherRolesFiles = []string{"agent.lock", "builder.lock", "fleetwave-store"}
 
 func formatMark(dataDir string, format int) string {
 	return filepath.Join(dataDir, fmt.Sprint("format-", format))
@@ -41,7 +37,7 @@ func formatMark(dataDir string, format int) string {
 // would otherwise take the files there for damaged ones, and replace them.
 func claimFormat(dataDir string, role api.Role) error {
 	wanted, perm := dataFormat, os.FileMode(0o755) // Programs and builds that run as other users must be able to reach their files.
-	if err := folderOwners[role].CheckFree(dataDir); err != nil {
+	if err := checkNotShared(dataDir, role); err != nil {
 		return err
 	}
 	if role == api.Role_ROLE_CONTROLLER {
@@ -73,6 +69,23 @@ func claimFormat(dataDir string, role api.Role) error {
 		return err
 	}
 	return atomicfile.WriteFile(formatMark(dataDir, wanted), nil, 0o644)
+}
+
+// checkNotShared keeps a controller and a node of another role out of each other's folders. Their formats differ, so each would take
+// the other's mark for that of another version.
+func checkNotShared(dataDir string, role api.Role) error {
+	has := func(name string) bool {
+		_, err := os.Lstat(filepath.Join(dataDir, name))
+		return err == nil
+	}
+	isControllers := has("raft")
+	switch {
+	case role != api.Role_ROLE_CONTROLLER && isControllers:
+		return fmt.Errorf("%s is a controller's data folder: give this node a --data of its own", dataDir)
+	case role == api.Role_ROLE_CONTROLLER && !isControllers && slices.ContainsFunc(otherRolesFiles, has):
+		return fmt.Errorf("%s is another node's data folder: give this controller a --data of its own", dataDir)
+	}
+	return nil
 }
 
 // migrateCommandLog converts a controller's folder, or finishes doing so, if it has the mark of commandLogFormat.

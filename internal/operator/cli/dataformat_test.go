@@ -17,7 +17,7 @@ func TestAFolderThatANodeCannotUseIsLeftAsItIs(t *testing.T) {
 		files, says string
 	}{
 		{api.Role_ROLE_HOST, "format-3 raft", "is a controller's data folder"},
-		{api.Role_ROLE_CONTROLLER, "fleetwave-store format-2", "is a store's folder"},
+		{api.Role_ROLE_CONTROLLER, "fleetwave-store format-2", "is another node's data folder"},
 		{api.Role_ROLE_CONTROLLER, "format-2 raft", "only fleetwave-migrate can convert: put that beside"},
 		{api.Role_ROLE_CONTROLLER, "format-4 raft", "run the newer Fleetwave again"},
 	} {

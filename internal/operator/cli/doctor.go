@@ -173,10 +173,10 @@ func probeAll[T any](
 	return answers, errs
 }
 
+// controllers lists the controllers that work, and checks their clocks against the time at which they were asked.
 // standardControllers is the fewest that have one to spare after the loss of one.
 const standardControllers = 5
 
-// controllers lists the controllers that work, and checks their clocks against the time at which they were asked.
 func (c *checkup) controllers(survey *diagnosis.Survey, asked time.Time) {
 	for _, n := range survey.Controllers {
 		switch {
@@ -217,10 +217,6 @@ func (c *checkup) servers(ctx context.Context, survey *diagnosis.Survey) {
 	}
 	if regions := survey.Regions(api.Role_ROLE_STORE); len(regions) >= state.ReadyRegions && len(survey.Leader.FailingStores) == 0 {
 		c.find(fine, "stores", "working in %v", regions)
-	}
-	if len(regionsOf(survey.Leader.Servers, api.Role_ROLE_STORE)) == state.ReadyRegions {
-		c.find(note, "stores", "every build waits for both of their regions, so one slow or dead store holds up all shipping: "+
-			"start `fleetwave store` in a third region")
 	}
 	if regions := survey.Regions(api.Role_ROLE_RELAY); len(regions) > 0 {
 		c.find(fine, "relays", "working in %v", regions)
@@ -266,24 +262,6 @@ func (c *checkup) containment(ctx context.Context, name string) {
 	if len(lacking) == 0 && len(nodes) > 0 {
 		c.find(fine, "containment", "programs get cgroups and read-only builds on the %s asked", count(len(nodes), "host"))
 	}
-	c.buildMemory(nodes, answers)
-}
-
-// buildMemory says where the hosts that were asked run their builds from.
-func (c *checkup) buildMemory(nodes []*api.Node, answers []*api.Containment) {
-	saying := map[string][]string{}
-	for i, n := range nodes {
-		if way := answers[i].GetBuildsRun(); way != "" {
-			saying[hostsSentence(way)] = append(saying[hostsSentence(way)], n.Name)
-		}
-	}
-	for _, way := range slices.Sorted(maps.Keys(saying)) {
-		hosts := fmt.Sprintf("on %d of %s asked", len(saying[way]), count(len(nodes), "host"))
-		if len(saying) > 1 {
-			hosts += ", such as " + saying[way][0]
-		}
-		c.find(fine, "memory", "%s, %s", hosts, way)
-	}
 }
 
 func (c *checkup) hosts(ctx context.Context, leader *api.DescribeResponse, services []*api.ServiceStatus) {
@@ -318,17 +296,6 @@ func (c *checkup) hosts(ctx context.Context, leader *api.DescribeResponse, servi
 	}
 }
 
-// spansRegions leaves the stores out, since even a fleet of one region has those in two.
 func spansRegions(survey *diagnosis.Survey) bool {
-	return len(regionsOf(survey.Leader.Servers, api.Role_ROLE_CONTROLLER, api.Role_ROLE_RELAY)) > 1
-}
-
-func regionsOf(servers []*api.Node, roles ...api.Role) map[string]bool {
-	regions := map[string]bool{}
-	for _, n := range servers {
-		if slices.Contains(roles, n.Role) {
-			regions[n.Region] = true
-		}
-	}
-	return regions
+	return slices.ContainsFunc(survey.Controllers, func(c diagnosis.Controller) bool { return c.Region != survey.Controllers[0].Region })
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,8 +18,6 @@ const (
 	endingWait = 25 * time.Second
 	// maxMissingShown bounds the hosts that an ending names on the screen. `fleetwave show` has them all.
 	maxMissingShown = 10
-	// recentRollouts is how many rollouts are read to put an order's outcome into words.
-	recentRollouts = 100
 )
 
 func (a *app) watchCommand() *cobra.Command {
@@ -48,7 +45,7 @@ func (a *app) watchCommand() *cobra.Command {
 			defer view.close()
 			view.begin(rollout)
 			if rollout.Ending != nil {
-				return a.printEnding(ctx, rollout, view)
+				return a.printEnding(rollout, view)
 			}
 			return a.follow(ctx, rollout, nil, false, view)
 		}))
@@ -114,7 +111,7 @@ func (a *app) follow(ctx context.Context, rollout *api.Rollout, uploaded <-chan 
 			}
 		case r := <-ended:
 			if r.err == nil {
-				return a.printEnding(ctx, r.rollout, view)
+				return a.printEnding(r.rollout, view)
 			}
 			if uploaded != nil {
 				if err := <-uploaded; err != nil {
@@ -148,21 +145,9 @@ func (a *app) awaitEnding(ctx context.Context, id string, view *progress) (*api.
 	}
 }
 
-// rolledOutBefore reports whether a recent rollout had the same build. The hosts' counts of its bytes are then from that one.
-func (a *app) rolledOutBefore(ctx context.Context, r *api.Rollout) (before bool) {
-	bestEffort(ctx, func(ctx context.Context) error {
-		list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: r.Service, Limit: recentRollouts})
-		before = slices.ContainsFunc(list.GetRollouts(), func(other *api.Rollout) bool {
-			return other.Release.GetBuild() == r.Release.GetBuild() && other.Accepted.GetFleetMs() < r.Accepted.GetFleetMs()
-		})
-		return err
-	})
-	return before
-}
-
 // printEnding prints how a rollout ended, and gives the exit code for it.
-func (a *app) printEnding(ctx context.Context, r *api.Rollout, view *progress) error {
-	moved := view.moved(a.rolledOutBefore(ctx, r))
+func (a *app) printEnding(r *api.Rollout, view *progress) error {
+	moved := view.moved()
 	view.close()
 	err := a.show(r, func() {
 		if moved != "" {
@@ -188,9 +173,6 @@ func describeEnding(r *api.Rollout) string {
 	if r.SettingsWithheld {
 		withheld = "\nIt left out settings that had been rejected. They stay out until they are applied again."
 	}
-	if r.Release.GetRun().GetOnce() {
-		return describeEndOfRun(r, took) + withheld
-	}
 	if r.Ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
 		return fmt.Sprintf("Rolled back after %s, to %s: %s", took, describeReturn(r.Previous, r.Release), r.Ending.Reason) +
 			withheld + adviceAfterRollback(r)
@@ -200,7 +182,7 @@ func describeEnding(r *api.Rollout) string {
 	if r.Ending.HealthyCount < r.HostCount {
 		text += "\nA rollout does not wait for the slowest 0.5% of its hosts. Those catch up by themselves."
 	}
-	if e := r.Ending; len(e.Ignored)+len(e.Slow)+len(e.Excluded)+len(e.Left)+len(e.Pinned)+len(e.Drained) > 0 {
+	if len(r.Ending.Ignored) > 0 {
 		text += "\n" + r.Ending.Reason + "."
 	}
 	text += withheld
@@ -252,8 +234,6 @@ func describeRelease(r *api.Release) string {
 	switch {
 	case r == nil:
 		return "no build"
-	case r.Ref != "":
-		return fmt.Sprintf("build %s (%s, on top of commit %s)", short(r.Build), r.Ref, short(r.Commit))
 	case r.Commit != "":
 		return fmt.Sprintf("build %s (commit %s)", short(r.Build), short(r.Commit))
 	default:

@@ -49,7 +49,7 @@ func (a *app) hostsCommand() *cobra.Command {
 		}))
 	a.serviceFlag(c, &request.Service, "only hosts of this `service`")
 	c.Flags().StringArrayVarP(&labels, "label", "l",
-		nil, "only hosts with `KEY=VALUE[,VALUE]`, or KEY!=VALUE; name, region and rack count as labels")
+		nil, "only hosts with `KEY=VALUE[,VALUE]`; name, region and rack count as labels")
 	c.Flags().BoolVar(&request.OnlyTroubled, "troubled", false, "only hosts that are silent, or not healthy on their goal")
 	c.Flags().IntVarP(&limit, "limit", "n", 200, "how many to list; 0 for all")
 	c.AddCommand(
@@ -57,10 +57,10 @@ func (a *app) hostsCommand() *cobra.Command {
 		a.labelCommand(),
 		a.nodeOrder("allow-leave HOST", api.ChangeNodeRequest_ACTION_ALLOW_LEAVE,
 			"Let a host retire itself as it shuts down", "%s may now retire itself, with `fleetwave leave`."),
-		a.excludeCommand(),
-		a.includeCommand(),
-		a.drainHostsCommand(),
-		a.undrainCommand(),
+		required(a.nodeOrder("exclude HOST", api.ChangeNodeRequest_ACTION_EXCLUDE,
+			"Stop counting a host towards the success of rollouts", "Excluded %s. It still follows its goal, and no rollout waits for it."), "reason"),
+		a.nodeOrder("include HOST", api.ChangeNodeRequest_ACTION_INCLUDE,
+			"Count an excluded host again", "Included %s."),
 		required(a.nodeOrder("retire NAME", api.ChangeNodeRequest_ACTION_RETIRE,
 			"Remove a host, server or operator from the fleet, and revoke its key", "Retired %s."), "reason"),
 		required(a.nodeOrder("revoke NAME", api.ChangeNodeRequest_ACTION_REVOKE,
@@ -130,13 +130,8 @@ func hostState(h *api.HostStatus) string {
 	if h.Node.Retired {
 		state = "has left the fleet"
 	}
-	if h.Node.ExcludedUntilBack {
-		state += ", excluded until it is back: " + h.Node.ExcludedBecause
-	} else if h.Node.ExcludedBecause != "" {
+	if h.Node.ExcludedBecause != "" {
 		state += ", excluded: " + h.Node.ExcludedBecause
-	}
-	if h.Node.Drain != nil && !h.Node.Retired {
-		state += ", " + describeDrain(h)
 	}
 	return state
 }
@@ -154,12 +149,6 @@ func describeHostService(h *api.HostStatus, s *api.HostService) string {
 	if s.GoalBuild != "" && s.GoalBuild != s.ServingBuild {
 		text += ", and should run " + short(s.GoalBuild)
 	}
-	if s.NeededBy != "" {
-		text += ", but " + s.NeededBy + " has no healthy replica to spare"
-	} else if s.Stopping {
-		text += ", and is stopping its program"
-	}
-	text += fleet.Suffix(", under pin ", s.Pin)
 	if s.Failures >= fleet.MaxFailuresReported {
 		text += fmt.Sprintf(", after %d failures or more", s.Failures)
 	} else if s.Failures > 0 {

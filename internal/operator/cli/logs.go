@@ -12,7 +12,7 @@ import (
 )
 
 func (a *app) logsCommand() *cobra.Command {
-	return parent("logs", "Print what a build or a program wrote", a.buildLogCommand(), a.pinLogCommand(), a.programLogCommand())
+	return parent("logs", "Print what a build or a program wrote", a.buildLogCommand(), a.programLogCommand())
 }
 
 func (a *app) buildLogCommand() *cobra.Command {
@@ -30,8 +30,7 @@ func (a *app) buildLogCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			processors := a.fetchService(ctx, found.Service).GetService().GetSource().GetProcessors()
-			return publish.ReadLogs(ctx, a.id, found.Service, found.Commit.GetId(), processors, follow, logWriter{a})
+			return publish.ReadLog(ctx, a.id, found.Service, found.Commit.GetId(), follow, logWriter{a})
 		}))
 	a.serviceFlag(c, &request.Service, "look in this `service` only")
 	c.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing until the build ends")

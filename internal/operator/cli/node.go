@@ -8,17 +8,17 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"runtime"
 	"strings"
 	"unsafe"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/builder"
+	"github.com/fleetwave/fleetwave/internal/distribution/store"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/agent"
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
-	"github.com/fleetwave/fleetwave/internal/support/datadir"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
@@ -28,7 +28,7 @@ import (
 // A node is what every role is started with.
 type node struct {
 	id                           *identity.Identity
-	dataDir, listen, processor   string
+	dataDir, listen              string
 	metricsAddress, debugAddress string
 	log                          *slog.Logger
 	metrics                      *metrics.Registry
@@ -44,20 +44,16 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 		token              string
 		verbose, enrolOnly bool
 	)
-	hasProcessor := role == api.Role_ROLE_HOST || role == api.Role_ROLE_BUILDER
 	c := command(name, short, func(ctx context.Context, _ []string) (err error) {
 		slog.SetDefault(a.newLogger(verbose))
 		token = cmp.Or(hideArgument(token), os.Getenv(tokenEnv))
 		os.Unsetenv(tokenEnv) // Programs and build commands must not inherit it.
 
-		if asked.Processor = n.processor; hasProcessor {
-			if err := fleet.CheckProcessor(n.processor); err != nil {
-				return usageError("--processor: %w", err)
-			}
-		}
 		if role == api.Role_ROLE_HOST && !enrolOnly {
-			if err := datadir.Agent.CheckFree(n.dataDir); err != nil {
-				return err
+			if builder.UsesFolder(n.dataDir) {
+				return fmt.Errorf("%s is a builder's data folder: give the agent a --data of its own", n.dataDir)
+			} else if store.UsesFolder(n.dataDir) {
+				return fmt.Errorf("%s is a store's folder: give the agent a --data of its own", n.dataDir)
 			}
 			n.launcher, err = launcher.Enter(ctx, launcher.Config{
 				Folder: launcher.FolderIn(n.dataDir), Version: version(), Env: []string{tokenEnv + "=" + token}, Log: slog.Default(),
@@ -103,7 +99,6 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 		n.log = slog.Default().With("node", n.id.Node().Name)
 		n.metrics.Add(measureNode(n.id))
 		go client.KeepRenewed(ctx, n.id)
-		go client.AnnounceProcessor(ctx, n.id, n.processor)
 		if err = run(ctx, n); ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			return nil
 		}
@@ -126,9 +121,6 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 		flags.StringVar(&asked.Rack, "rack", "", "the node's `rack`")
 		flags.StringToStringVar(&asked.Labels, "label", nil, "a label, as `KEY=VALUE`; may be repeated")
 		flags.StringVar(&asked.Address, "advertise", "", "the `HOST:PORT` at which other nodes reach it")
-	}
-	if hasProcessor {
-		flags.StringVar(&n.processor, "processor", runtime.GOARCH, "the `processor` whose programs it runs, if that is not this binary's, as with an emulator")
 	}
 	if role == api.Role_ROLE_RELAY {
 		return c // A relay keeps nothing on disk.

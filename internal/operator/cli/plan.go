@@ -43,8 +43,6 @@ type plan struct {
 	// Forge is the address of the project whose commits get statuses.
 	Forge string   `json:"forge,omitempty"`
 	Paths []string `json:"paths,omitempty"`
-	After []string `json:"after,omitempty"`
-	Once  bool     `json:"once,omitempty"`
 	// Traffic is judge or observe, or is absent if builds are not compared by their requests.
 	Traffic string `json:"traffic,omitempty"`
 	// Canaries are not among Hosts.
@@ -56,9 +54,6 @@ type plan struct {
 	MaxUnavailablePerRack string `json:"max_unavailable_per_rack"`
 	MayIgnore             int    `json:"may_ignore"`
 	IgnoreAfterMs         int64  `json:"ignore_after_ms"`
-	IgnoreSlowAfterMs     int64  `json:"ignore_slow_after_ms"`
-	// Turns is absent unless the service has max_unavailable.
-	Turns *turnsPlan `json:"turns,omitempty"`
 	// Stages is absent for a service that has none. Otherwise each has the waves, and Waves is absent.
 	Stages []stagePlan `json:"stages,omitempty"`
 	// Settings lists how the run section differs from what hosts run.
@@ -67,13 +62,12 @@ type plan struct {
 	RejectedSecrets []string `json:"rejected_secrets,omitempty"`
 	Frozen          bool     `json:"frozen,omitempty"`
 	hostMove
-	processorPlan
 	// Warnings says what some of the hosts lack for this service.
 	Warnings []string `json:"warnings,omitempty"`
 }
 
 func (a *app) planCommand() *cobra.Command {
-	return command("plan FILE [[PROCESSOR=]PATH]...", "Show what a service file, and the program at PATH, would do",
+	return command("plan FILE [PATH]", "Show what a service file, and the program at PATH, would do",
 		func(ctx context.Context, args []string) error {
 			services, err := servicefile.ReadAll(args[0])
 			if err != nil {
@@ -81,23 +75,20 @@ func (a *app) planCommand() *cobra.Command {
 			} else if len(args) > 1 && len(services) > 1 {
 				return usageError("%s has several services, and a program belongs to one: leave out %s", args[0], args[1])
 			}
-			programs, err := parsePrograms(args[1:])
-			if err == nil {
-				err = cutPrograms(programs)
-			}
-			if err != nil {
-				return err
-			}
 			if err := a.connect(); err != nil {
 				return err
 			}
-			if err := a.checkOrder(ctx, services); err != nil {
-				return err
-			}
 			for i, service := range services {
-				p, err := a.plan(ctx, service, programs...)
+				p, err := a.plan(ctx, service)
 				if err != nil {
 					return err
+				}
+				if len(args) > 1 {
+					source, err := cut(args[1])
+					if err != nil {
+						return err
+					}
+					p.BuildBytes = source.Manifest.Size()
 				}
 				if i > 0 && !a.json {
 					a.printf("")
@@ -110,10 +101,7 @@ func (a *app) planCommand() *cobra.Command {
 		})
 }
 
-func (a *app) plan(ctx context.Context, service *api.Service, programs ...*program) (*plan, error) {
-	if err := checkPrograms(programs, service.Run); err != nil {
-		return nil, err
-	}
+func (a *app) plan(ctx context.Context, service *api.Service) (*plan, error) {
 	hosts, err := a.allHosts(ctx, &api.ListHostsRequest{Selector: service.Hosts}, 0)
 	if err != nil {
 		return nil, err
@@ -138,8 +126,7 @@ func (a *app) plan(ctx context.Context, service *api.Service, programs ...*progr
 	if p.hostMove, err = a.hostsMoved(ctx, current, service); err != nil {
 		return nil, err
 	}
-	p.Warnings = append(a.limitWarnings(ctx, service.Run.GetLimits(), hosts.Hosts), p.Turns.warnings()...)
-	p.planProcessors(service, hosts.Hosts, programs)
+	p.Warnings = a.limitWarnings(ctx, service.Run.GetLimits(), hosts.Hosts)
 	return p, nil
 }
 
@@ -159,7 +146,7 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 	} else if traffic != nil {
 		p.Traffic = "judge"
 	}
-	p.Paths, p.After, p.Once = next.Source.GetPaths(), next.After, next.Run.Once
+	p.Paths = next.Source.GetPaths()
 	if p.HoldsCommits = fleet.HoldsCommits(next.Source); fleet.RevertsCulprits(next.Source) {
 		p.RevertsPerHour, p.ProposesReverts = next.Source.MaxRevertsPerHour, next.Source.OnCulprit == api.Source_ON_CULPRIT_PROPOSE
 	}
@@ -178,8 +165,6 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		}
 		slices.Sort(p.Changes)
 	}
-	p.Turns = planTurns(next, hosts, past)
-	hosts = slices.DeleteFunc(slices.Clone(hosts), func(h *api.HostStatus) bool { return h.Node.Drain != nil })
 	for _, h := range hosts {
 		if canary := next.Policy.Canary; h.Node.ExcludedBecause == "" && canary != nil && fleet.Selects(canary.Hosts, h.Node) {
 			p.Canaries++
@@ -193,9 +178,6 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		}
 	}
 	p.MayBeMissing = fleet.MayBeMissing(p.Hosts)
-	if p.Once {
-		p.MayBeMissing = max(0, p.Hosts-1)
-	}
 	if bound := next.Policy.MaxUnavailable; bound != nil {
 		p.MaxUnavailable = fleet.MaySwitch(bound, p.Hosts)
 	}
@@ -203,13 +185,12 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		p.MaxUnavailablePerRack = fleet.DescribeAmount(bound)
 	}
 	p.MayIgnore, p.IgnoreAfterMs = fleet.MayIgnore(next.Policy, p.Hosts), next.Policy.IgnoreSilent.GetAfterMs()
-	p.IgnoreSlowAfterMs = next.Policy.IgnoreSlowAfterMs
 	p.Waves = waveSizes(&api.Rollout{Policy: next.Policy, HostCount: uint32(p.Hosts)})
 	for i := range p.Waves {
 		p.Waves[i] = min(p.Waves[i], p.Hosts)
 	}
 	p.BakesMs = next.Policy.BakeMs * int64(len(p.Waves))
-	if p.Stages = planStages(next, hosts); p.Stages != nil || p.Once {
+	if p.Stages = planStages(next, hosts); p.Stages != nil {
 		p.Waves = nil
 	}
 
@@ -263,7 +244,7 @@ func (a *app) printPlan(p *plan) {
 		t.add("", change.String())
 	}
 	for _, name := range p.RejectedSecrets {
-		t.addf("Secret", "the newest version of %s was rejected, and stays out until the secret is set again, with another value or --again", name)
+		t.addf("Secret", "the newest version of %s was rejected, and stays out until the secret is set again", name)
 	}
 	if p.Leaving+p.Joining > 0 {
 		t.add("Change", p.hostMove.String())
@@ -285,12 +266,11 @@ func (a *app) printPlan(p *plan) {
 	if p.MaxUnavailable > 0 {
 		t.addf("Switching", "at most %s at once", count(p.MaxUnavailable, "host"))
 	}
-	p.Turns.addTo(t)
+	if p.MaxUnavailablePerRack != "" {
+		t.addf("In a rack", "at most %s of its hosts switch at once", p.MaxUnavailablePerRack)
+	}
 	if p.IgnoreAfterMs > 0 {
 		t.addf("Silence", "up to %s out of the count after %s", count(p.MayIgnore, "host"), millis(p.IgnoreAfterMs))
-	}
-	if p.IgnoreSlowAfterMs > 0 {
-		t.addf("Slow hosts", "out of the count once %s behind, within the same limit", millis(p.IgnoreSlowAfterMs))
 	}
 	if p.Canaries > 0 {
 		t.addf("Canaries", "%d more, out of the count, in %s", p.Canaries, count(p.CanaryGroups, "group"))
@@ -308,12 +288,7 @@ func (a *app) printPlan(p *plan) {
 	} else {
 		t.addf("Time", "%s of bakes, plus the transfer and the start-ups", millis(p.BakesMs))
 	}
-	if len(p.After) > 0 {
-		t.add("After", "a commit reaches no host until it is live or ignored in "+strings.Join(p.After, ", "))
-	}
-	if p.Once {
-		t.add("Runs", "each new build once, on one of those hosts, and is stopped if it has not exited by the deadline")
-	} else if p.StopFirst {
+	if p.StopFirst {
 		t.add("Replace", "stop-first: on each host the old program exits before the new one starts, and new clients wait")
 	} else {
 		t.add("Replace", "start-first: on each host the old and the new program run at the same time for a while")

@@ -47,7 +47,7 @@ func (a *app) programLogCommand() *cobra.Command {
 	c := command("program SERVICE [HOST]", "Print or follow a program's output, on one host or several", a.connected(l.run))
 	c.Flags().Int64Var(&l.bytes, "bytes", 64<<10, "how many bytes to print from each host, counted from the end")
 	c.Flags().BoolVarP(&l.follow, "follow", "f", false, "keep printing, also from hosts that come to match")
-	c.Flags().BoolVar(&l.hosts.OnlyFailing, "failing", false, "the hosts on which the newest rollout or a waiting commit has failed, or that are unhealthy")
+	c.Flags().BoolVar(&l.hosts.OnlyFailing, "failing", false, "the hosts on which the newest rollout has failed, or that are unhealthy")
 	c.Flags().BoolVar(&l.hosts.OnlyInWaves, "wave", false, "the hosts of the running rollout's open waves")
 	c.Flags().Uint32VarP(&l.hosts.Limit, "limit", "n", 20, "how many hosts to read at most")
 	c.ValidArgsFunction = func(c *cobra.Command, args []string, typed string) ([]string, cobra.ShellCompDirective) {

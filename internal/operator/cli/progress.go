@@ -218,7 +218,7 @@ func (p *progress) notes() (notes []string) {
 }
 
 // moved says what share of the build had to cross the network.
-func (p *progress) moved(fetchedEarlier bool) string {
+func (p *progress) moved() string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var sentences []string
@@ -226,8 +226,7 @@ func (p *progress) moved(fetchedEarlier bool) string {
 		sentences = append(sentences, fmt.Sprintf("Uploaded %s of %s.", size(u.Sent), size(u.Total)))
 	}
 	// The agents that received an upgrade have been replaced by now, and their counts have gone with them.
-	fetched := bringsBuild(p.rollout) && !fetchedEarlier
-	if text := describeShare(p.status.GetFlow()); text != "" && fetched && p.status.Service != fleet.AgentService {
+	if text := describeShare(p.status.GetFlow()); text != "" && bringsBuild(p.rollout) && p.status.Service != fleet.AgentService {
 		sentences = append(sentences, text)
 	}
 	return strings.Join(sentences, " ")

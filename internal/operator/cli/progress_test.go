@@ -56,7 +56,7 @@ func TestPipedProgressPrintsChangesAndNotEveryStatus(t *testing.T) {
 func TestAnUpgradeDoesNotSayHowMuchHostsReceived(t *testing.T) {
 	for service, want := range map[string]bool{"web": true, fleet.AgentService: false} {
 		p := &progress{status: &api.ServiceStatus{Service: service, Flow: &api.Flow{DoneBytes: 171e6, RackBytes: 84e3}}}
-		if got := p.moved(false); strings.Contains(got, "hosts received") != want {
+		if got := p.moved(); strings.Contains(got, "hosts received") != want {
 			t.Errorf("the rollout of %s ends with %q", service, got)
 		}
 	}
@@ -104,7 +104,7 @@ func FuzzProgress(f *testing.F) {
 		if p.update(response); strings.Contains(out.String(), "\x1b") {
 			t.Errorf("printed %q", out)
 		}
-		if p.moved(false); p.status != nil {
+		if p.moved(); p.status != nil {
 			p.draw()
 		}
 	})

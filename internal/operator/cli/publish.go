@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,9 +25,9 @@ func (a *app) publishCommand() *cobra.Command {
 		follow  bool
 		timeout time.Duration
 	)
-	c := a.order("publish [[PROCESSOR=]PATH]...", "Hand over the build that CI has made of a commit",
+	c := a.order("publish [PATH]", "Hand over the build that CI has made of a commit",
 		func(ctx context.Context, key string, args []string) error {
-			if min(len(args), 1)+min(len(program.image), 1)+min(len(request.Failure), 1) != 1 {
+			if len(args)+min(len(program.image), 1)+min(len(request.Failure), 1) != 1 {
 				return usageError("give one of PATH, --image and --failed")
 			}
 			request.Key = key
@@ -67,48 +65,25 @@ func (a *app) publishCommit(ctx context.Context, request *api.PublishRequest, ar
 	if stage, err := a.awaitSeen(ctx, request, view); err != nil || stage == "ignored" {
 		return err
 	}
-	var sending *shipment
+	var publication *publish.Publication
 	if request.Failure == "" {
 		defer program.cleanUp()
 		var err error
-		if sending, err = a.readShipment(ctx, request.Service, args, program, true); err != nil {
+		registry := publish.ForCommit(a.client, request.Commit, 0)
+		if publication, err = a.register(ctx, registry, request.Service, args, program, view); err != nil {
 			return err
 		}
-		if err := sending.matchSource(); err != nil {
+		if err := publication.Upload(ctx, view.uploading); err != nil {
 			return refusedError(err)
 		}
-		if err := a.register(ctx, publish.ForCommit(a.client, request.Commit, 0), sending, program, view); err != nil {
-			return err
-		}
-		if err := sending.upload(ctx, view); err != nil {
-			return refusedError(err)
-		}
-		if request.Variants = sending.variants(); len(request.Variants) == 0 {
-			request.Build = sending.publications[0].Build
-		}
+		request.Build = publication.Build
 	}
 	if _, err := a.client.Publish(ctx, request); err != nil {
 		return orderError(err, request.Key)
 	}
-	if sending != nil {
-		if err := sending.awaitReady(ctx); err != nil {
+	if publication != nil {
+		if err := publication.AwaitReady(ctx); err != nil {
 			return &exitError{ExitUnknown, err}
-		}
-	}
-	return nil
-}
-
-// matchSource sees to it that each program is for one of the service's source.processors, if it has any.
-func (s *shipment) matchSource() error {
-	processors := s.service.GetService().GetSource().GetProcessors()
-	for _, p := range s.programs {
-		if len(processors) == 0 && p.variantFor == "" {
-			continue
-		}
-		if p.variantFor = cmp.Or(p.variantFor, p.needs); p.variantFor == "" {
-			return fmt.Errorf("say which of source.processors this is for, as in %s=%s", processors[0], p.path)
-		} else if !slices.Contains(processors, p.variantFor) {
-			return fmt.Errorf("the program is for %s, which source.processors of %s does not have", p.variantFor, s.name)
 		}
 	}
 	return nil

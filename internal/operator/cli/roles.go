@@ -13,12 +13,10 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/builder"
 	"github.com/fleetwave/fleetwave/internal/control/controller"
-	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/distribution/store"
 	"github.com/fleetwave/fleetwave/internal/host/agent"
 	"github.com/fleetwave/fleetwave/internal/operator/servicefile"
 	"github.com/fleetwave/fleetwave/internal/relay"
-	"github.com/fleetwave/fleetwave/internal/support/datadir"
 )
 
 // agentMemoryBytes is the agent's soft memory limit, near which Go collects garbage more often. An agent shares its
@@ -30,18 +28,9 @@ type byteSize int64
 
 func (s *byteSize) Type() string { return "SIZE" }
 
-func (s *byteSize) String() string {
-	if *s == cache.AutoMemory {
-		return "auto"
-	}
-	return strconv.FormatInt(int64(*s), 10)
-}
+func (s *byteSize) String() string { return strconv.FormatInt(int64(*s), 10) }
 
 func (s *byteSize) Set(text string) error {
-	if text == "auto" {
-		*s = cache.AutoMemory
-		return nil
-	}
 	n, err := strconv.ParseUint(text, 10, 63)
 	if *s = byteSize(n); err != nil {
 		if *s = byteSize(servicefile.ParseSize(text)); *s <= 0 {
@@ -95,14 +84,11 @@ func (a *app) roleCommands() []*cobra.Command {
 		"start even if builds cannot be kept apart, so that any commit can read this builder's keys and change other services' builds")
 	flags.StringVar(&building.WebhookListen, "webhook-listen", "", "take GitHub and GitLab push webhooks at this `ADDRESS`")
 	flags.StringVar(&building.WebhookSecretFile, "webhook-secret-file", "", "the `FILE` with the webhooks' secret")
-	flags.StringVar(&building.Cache, "cache", "", "share what Go, ccache, sccache and Bazel make with other builders, through the HTTP server at this `URL`")
-	flags.StringVar(&building.CacheLoginFile, "cache-login-file", "", "the `FILE` with that server's USER:PASSWORD, the same on every builder")
-	builderCommand.MarkFlagsRequiredTogether("cache", "cache-login-file")
 	builderCommand.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")
 
 	var bind, buildMemoryDir, volumesDir string
 	var trustPrograms bool
-	buildMemory := byteSize(cache.AutoMemory)
+	var buildMemory byteSize
 	agentCommand := a.nodeCommand("agent", api.Role_ROLE_HOST, "Run a host's agent, which fetches, shares and runs builds",
 		func(ctx context.Context, n node) error {
 			if os.Getenv("GOMEMLIMIT") == "" {
@@ -114,7 +100,7 @@ func (a *app) roleCommands() []*cobra.Command {
 			}
 			return agent.Run(ctx, agent.Config{
 				Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bind: bind, Log: n.log, Metrics: n.metrics,
-				Processor: n.processor, VolumesDir: volumesDir, TrustPrograms: trustPrograms,
+				VolumesDir: volumesDir, TrustPrograms: trustPrograms,
 				BuildMemory: int64(buildMemory), BuildMemoryDir: buildMemoryDir,
 				AlsoListens: []string{n.metricsAddress, n.debugAddress},
 				Progress:    progress, Version: version(), Launcher: n.launcher,
@@ -127,9 +113,9 @@ func (a *app) roleCommands() []*cobra.Command {
 	agentCommand.Flags().BoolVar(&trustPrograms, "trust-programs", false,
 		"start even if services cannot be kept apart, as without root or cgroup v2")
 	agentCommand.Flags().Var(&buildMemory, "build-memory",
-		"run builds from this much memory, such as 40GB or 0, so that the disk gets only their deltas; auto takes up to a quarter, if that is free")
+		"assemble builds in this much memory, such as 40GB, so that the disk gets only their deltas; allow for four builds (default: none)")
 	agentCommand.Flags().StringVar(&buildMemoryDir, "build-memory-dir", agent.DefaultBuildMemoryDir,
-		"the `folder` in which the agent makes its own for --build-memory, if it is not root")
+		"the `folder` in which the agent makes its own for --build-memory")
 
 	var (
 		dataDir string
@@ -138,7 +124,7 @@ func (a *app) roleCommands() []*cobra.Command {
 	drainCommand := command("drain", "Stop the programs that a stopped agent has left serving",
 		func(context.Context, []string) error {
 			switch {
-			case agent.UsesFolder(dataDir) && !datadir.Builder.Owns(dataDir):
+			case agent.UsesFolder(dataDir) && !builder.UsesFolder(dataDir):
 				return agent.StopPrograms(dataDir)
 			case ifUsed:
 				return nil

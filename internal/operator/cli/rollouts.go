@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -39,9 +38,6 @@ func (a *app) printWaysBack(service *api.GetServiceResponse) {
 	for _, r := range service.GetEarlierReleases() {
 		rollouts = append(rollouts, r.Rollout)
 	}
-	if lives := describeLives(service.GetLives(), append([]*api.Release{service.GetGoal().GetStable()}, service.GetEarlierReleases()...)); lives != "" {
-		a.notef("Programs have run healthy on build %s.", lives)
-	}
 	if len(rollouts) > 1 {
 		a.notef("`fleetwave rollback %s --to ROLLOUT` can go to %s.", service.Service.Name, strings.Join(rollouts, ", "))
 	}
@@ -55,7 +51,7 @@ func historyTable(rollouts []*api.Rollout) string {
 		if r.Ending != nil {
 			took = between(r.Accepted, r.Ending.Ended)
 		}
-		t.add(r.Id, r.Service, short(r.Release.GetBuild()), short(r.Release.GetCommit())+fleet.Suffix("+", r.Release.GetRef()), briefly(r.Accepted), r.OrderedBy, took,
+		t.add(r.Id, r.Service, short(r.Release.GetBuild()), short(r.Release.GetCommit()), briefly(r.Accepted), r.OrderedBy, took,
 			describeRevision(r.Release), outcome(r))
 	}
 	return t.oneLineEach("`fleetwave show ROLLOUT`", "TOOK", "SETTINGS", "BY", "COMMIT")
@@ -69,8 +65,6 @@ func outcome(r *api.Rollout) string {
 		return "rolled back" + inStage(r) + ": " + r.Ending.Reason
 	case r.Withdrawal != nil:
 		return "succeeded" + inStage(r) + ", then withdrawn by " + r.Withdrawal.OrderedBy
-	case r.Release.GetRun().GetOnce():
-		return "succeeded: " + r.Ending.Reason
 	case r.HostCount == 0: // It is known only from the hosts' goal.
 		return "succeeded" + inStage(r) + " before a restore"
 	default:
@@ -142,17 +136,9 @@ func (a *app) printRollout(r *api.Rollout) {
 	for _, host := range r.Ending.Missing {
 		a.printf("  not waited for: %s (%s)", host.Name, host.Reason)
 	}
-	uncounted := func(names []string, why string) {
-		for _, name := range names {
-			a.printf("  out of the count: %s (%s)", name, why)
-		}
+	for _, name := range r.Ending.Ignored {
+		a.printf("  out of the count: %s (by rollout.ignore_silent)", name)
 	}
-	uncounted(r.Ending.Ignored, "by rollout.ignore_silent")
-	uncounted(r.Ending.Slow, "by rollout.ignore_slow")
-	uncounted(r.Ending.Excluded, "by an order")
-	uncounted(r.Ending.Left, "left the fleet")
-	uncounted(r.Ending.Pinned, "pinned")
-	uncounted(r.Ending.Drained, "drained")
 }
 
 func (a *app) rollbackCommand() *cobra.Command {
@@ -166,7 +152,7 @@ func (a *app) rollbackCommand() *cobra.Command {
 			}
 			return a.show(r, func() {
 				if now := a.fetchService(ctx, r.Service); request.Secret == "" {
-					a.printUndone(ctx, r, now)
+					a.printUndone(r, now)
 				} else {
 					back := versionOf(now.GetGoal().GetStable(), request.Secret)
 					a.printf("Rolled back secret %s. Hosts are returning to %s of it, and keep their builds.", request.Secret, back)
@@ -206,7 +192,7 @@ func (a *app) fetchService(ctx context.Context, service string) (found *api.GetS
 	return found
 }
 
-func (a *app) printUndone(ctx context.Context, r *api.Rollout, now *api.GetServiceResponse) {
+func (a *app) printUndone(r *api.Rollout, now *api.GetServiceResponse) {
 	// A release that succeeded twice in a row is its own predecessor, so only the goal says where the first stage is going.
 	back := r.Previous
 	if r.StageIndex == 0 {
@@ -214,8 +200,6 @@ func (a *app) printUndone(ctx context.Context, r *api.Rollout, now *api.GetServi
 	}
 	onlySettings := back.GetBuild() == r.Release.Build && back.GetId() != r.Release.Id
 	switch returning := describeReturn(back, r.Release); {
-	case r.Release.Run.GetOnce():
-		a.printf("Rolled back rollout %s. No program is started for that, and what its run has done stays done.", r.Id)
 	case onlySettings:
 		a.printf("Undid rollout %s%s, which changed only the settings. Hosts are returning to %s.", r.Id, inStage(r), returning)
 		a.printf("If the build is bad too, run `fleetwave rollback %s --rollout %s`.", r.Service, back.Rollout)
@@ -224,8 +208,6 @@ func (a *app) printUndone(ctx context.Context, r *api.Rollout, now *api.GetServi
 	default:
 		a.printf("Rolled back rollout %s%s. Hosts are returning to %s.", r.Id, inStage(r), returning)
 	}
-	a.printWithdrawnWith(ctx, r)
-	a.printLaterServices(now)
 	if back != nil && !proto.Equal(back.Run, r.Release.Run) {
 		a.printf("The settings go back from %s to %s:", describeRevision(r.Release), describeRevision(back))
 		for _, change := range diffSettings(r.Release.Run, back.Run) {
@@ -241,25 +223,6 @@ func (a *app) printUndone(ctx context.Context, r *api.Rollout, now *api.GetServi
 		a.printf("%s has %s.", r.Service, describePending(pending))
 	}
 	a.printIfFrozen(now)
-}
-
-// printWithdrawnWith lists the other successes that one order has undone together with a rollout.
-func (a *app) printWithdrawnWith(ctx context.Context, r *api.Rollout) {
-	undoneAt := cmp.Or(r.Withdrawal.GetCommitted(), r.Ending.GetEnded())
-	bestEffort(ctx, func(ctx context.Context) error {
-		list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: r.Service, Limit: recentRollouts})
-		others := slices.DeleteFunc(list.GetRollouts(), func(other *api.Rollout) bool {
-			sameOrder := other.Withdrawal != nil && proto.Equal(other.Withdrawal.Committed, undoneAt)
-			return !sameOrder || other.StageIndex > 0 || other.Release.Sequence == r.Release.Sequence
-		})
-		for _, other := range others[:min(len(others), maxBuildsShown)] {
-			a.printf("Also withdrew %s, from rollout %s.", describeRelease(other.Release), other.Id)
-		}
-		if len(others) > maxBuildsShown {
-			a.printf("Also withdrew older ones: see `fleetwave history %s`.", r.Service)
-		}
-		return err
-	})
 }
 
 // printIfFrozen says how to restart the train, because the operator may not know that their order has frozen it.
@@ -296,6 +259,38 @@ func (a *app) printHowToRetry(now *api.GetServiceResponse) {
 		a.printf("%s is frozen until `fleetwave thaw %[1]s`.", name)
 	} else if now.GetService().GetSource() != nil {
 		a.printf("Commits that were held back go out with the train.")
+	}
+}
+
+func (a *app) steerCommands() []*cobra.Command {
+	steer := func(action api.SteerRequest_Action, short, outcome string) *cobra.Command {
+		var reason string
+		verb := strings.ToLower(strings.TrimPrefix(action.String(), "ACTION_"))
+		c := a.order(verb+" SERVICE|ROLLOUT", short, func(ctx context.Context, key string, args []string) error {
+			r, err := a.findRollout(ctx, args[0])
+			if err != nil {
+				return refusedError(err)
+			}
+			if r, err = a.client.Steer(ctx,
+				&api.SteerRequest{Key: key, Rollout: r.Id, Action: action, Reason: reason, ByService: args[0] == r.Service}); err != nil {
+				return orderError(err, key)
+			}
+			return a.show(r, func() {
+				a.printf(outcome, r.Id)
+				if action == api.SteerRequest_ACTION_ABORT {
+					a.printIfFrozen(a.fetchService(ctx, r.Service))
+				}
+			})
+		})
+		reasonFlag(c, &reason)
+		return a.onService(c)
+	}
+	return []*cobra.Command{
+		steer(api.SteerRequest_ACTION_PAUSE, "Stop a rollout from opening further waves", "Paused rollout %s. It is still rolled back if it reaches its deadline."),
+		steer(api.SteerRequest_ACTION_RESUME, "Let a paused rollout go on", "Resumed rollout %s."),
+		steer(api.SteerRequest_ACTION_PROMOTE, "End the current wave's bake early, unless it is the last wave", "Promoted rollout %s."),
+		steer(api.SteerRequest_ACTION_ABORT, "Roll a rollout back without barring its build",
+			"Aborted rollout %s. Its build may be shipped again."),
 	}
 }
 

@@ -19,7 +19,7 @@ func (a *app) secretCommand() *cobra.Command {
 }
 
 func (a *app) secretSetCommand() *cobra.Command {
-	var hold, again bool
+	var hold bool
 	c := a.order("set SERVICE NAME", "Store a secret's value from standard input, and roll it out",
 		func(ctx context.Context, key string, args []string) error {
 			value, err := a.readSecret()
@@ -27,16 +27,12 @@ func (a *app) secretSetCommand() *cobra.Command {
 				return refusedError(err)
 			}
 			set, err := a.client.SetSecret(ctx,
-				&api.SetSecretRequest{Key: key, Service: args[0], Name: args[1], Value: value, RollOut: !hold, Again: again})
+				&api.SetSecretRequest{Key: key, Service: args[0], Name: args[1], Value: value, RollOut: !hold})
 			if err != nil {
 				return orderError(err, key)
 			}
 			return a.show(set, func() {
-				if set.Unchanged {
-					a.printf("Version %d of secret %s, for %s, has this value already, so nothing changes.", set.Version, args[1], args[0])
-				} else {
-					a.printf("Stored version %d of secret %s, for %s.", set.Version, args[1], args[0])
-				}
+				a.printf("Stored version %d of secret %s, for %s.", set.Version, args[1], args[0])
 				a.printOutlook(args[0], set.PendingSettings)
 			})
 		})
@@ -48,7 +44,6 @@ func (a *app) secretSetCommand() *cobra.Command {
 		return nil
 	}
 	holdFlag(c, &hold)
-	c.Flags().BoolVar(&again, "again", false, "make a new version even if the value is the same, as to retry one that was rolled back")
 	return c
 }
 

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -62,31 +61,14 @@ func (a *app) freezeCommand() *cobra.Command {
 }
 
 func (a *app) thawCommand() *cobra.Command {
-	var (
-		order    api.ServiceOrder
-		ifReason string
-	)
-	c := a.order("thaw SERVICE", "Let a service's commits roll out again", func(ctx context.Context, key string, args []string) error {
-		before, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: args[0]})
-		if code := connect.CodeOf(err); err != nil && code != connect.CodeNotFound && code != connect.CodePermissionDenied {
-			return refusedError(err) // For those two, the order will say why not.
-		}
-		order.Key, order.Service, order.FrozenBecause = key, args[0], reasonSeen(before.GetFrozenBecause(), ifReason)
-		done, err := a.client.Thaw(ctx, &order)
-		if err != nil {
-			return orderError(err, key)
-		}
-		return a.show(done, func() {
-			a.printf("Thawed %s.", order.Service)
-			if before.GetFrozenBecause() != "" {
-				a.printf("The reason for the freeze was: %s", before.FrozenBecause)
-			}
+	var replaceHotfix bool
+	c := a.serviceOrder("thaw", "Let a service's commits roll out again", "Thawed %s.",
+		func(controllers *client.Client, ctx context.Context, order *api.ServiceOrder) (*api.Done, error) {
+			order.ReplaceHotfix = replaceHotfix
+			return controllers.Thaw(ctx, order)
 		})
-	})
-	reasonFlag(c, &order.Reason)
-	ifReasonFlag(c, &ifReason, "freeze")
-	c.Flags().BoolVar(&order.ReplaceHotfix, "replace-hotfix", false, "go ahead, although the next commit replaces a build that was shipped by hand")
-	return a.onService(c)
+	c.Flags().BoolVar(&replaceHotfix, "replace-hotfix", false, "go ahead, although the next commit replaces a build that was shipped by hand")
+	return c
 }
 
 func (a *app) deleteCommand() *cobra.Command {

@@ -55,7 +55,6 @@ func (a *app) tokenCommand() *cobra.Command {
 		ttl               time.Duration
 		labels, services  []string
 		mayLeave, anyHost bool
-		unmerged          bool
 		maxHosts          uint32
 		create            *cobra.Command
 	)
@@ -73,7 +72,7 @@ func (a *app) tokenCommand() *cobra.Command {
 			}
 			request := &api.CreateTokenRequest{
 				Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name, Services: services, MayLeave: mayLeave, MaxHosts: maxHosts,
-				AnyHost: anyHost, Unmerged: unmerged,
+				AnyHost: anyHost,
 			}
 			if len(labels) > 0 {
 				if request.Labels, err = parseSelector(labels); err != nil {
@@ -100,7 +99,6 @@ func (a *app) tokenCommand() *cobra.Command {
 	create.Flags().Uint32Var(&maxHosts, "hosts", 0,
 		"let it have this `number` of hosts in the fleet at a time (default 198)")
 	create.Flags().BoolVar(&mayLeave, "may-leave", false, "let the hosts that it enrols retire themselves, with fleetwave leave")
-	create.Flags().BoolVar(&unmerged, "unmerged", false, "with the role deploy: also allow pins of refs, which run code that is not on the branch")
 	create.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(
 		[]string{"host", "relay", "store", "builder", "view", "deploy", "admin"}, cobra.ShellCompDirectiveNoFileComp))
 	revoke := a.order("revoke", "Revoke all tokens", func(ctx context.Context, key string, _ []string) error {

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -12,7 +15,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
-	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
@@ -25,9 +28,9 @@ func (a *app) shipCommand() *cobra.Command {
 		detach  bool
 		program programFlags
 	)
-	c := a.order("ship [[PROCESSOR=]PATH]...", "Roll out a program built elsewhere, and follow it to its end",
+	c := a.order("ship [PATH]", "Roll out a program built elsewhere, and follow it to its end",
 		func(ctx context.Context, key string, args []string) error {
-			if chosen := min(len(args), 1) + min(len(program.image), 1) + min(len(request.Build), 1) + min(len(request.Commit), 1); chosen != 1 {
+			if chosen := len(args) + min(len(program.image), 1) + min(len(request.Build), 1) + min(len(request.Commit), 1); chosen != 1 {
 				return usageError("give one of PATH, --image, --build and --commit")
 			}
 			request.Key = key
@@ -50,45 +53,36 @@ func (a *app) ship(ctx context.Context, request *api.StartRolloutRequest, args [
 	defer view.close()
 
 	var (
-		rollout *api.Rollout
-		sending *shipment
-		err     error
+		rollout     *api.Rollout
+		publication *publish.Publication
+		err         error
 	)
 	if request.Build == "" && request.Commit == "" {
 		defer program.cleanUp()
-		if sending, err = a.readShipment(ctx, request.Service, args, program, false); err != nil {
+		if publication, err = a.register(ctx, a.client, request.Service, args, program, view); err != nil {
 			return err
 		}
-		if request.Build, err = a.registerAsOne(ctx, sending, program, view); err != nil {
-			return err
-		}
+		request.Build = publication.Build
 	}
 
 	// Hosts can fetch a build while it is being uploaded, so the upload and the rollout start together.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	uploaded := make(chan error, 1)
-	if sending == nil {
+	if publication == nil {
 		uploaded <- nil
 	} else {
-		go func() { uploaded <- uploadForRollout(ctx, sending, view) }()
+		go func() { uploaded <- uploadForRollout(ctx, publication, view) }()
 	}
 	if rollout, err = a.client.StartRollout(ctx, request); err != nil {
 		return orderError(err, request.Key)
 	}
 	view.begin(rollout)
-	if rollout.Release.GetCommit() == "" && followsABranch(a.fetchService(ctx, rollout.Service)) {
-		view.line("This build is no commit's. While it is live, commits wait for `fleetwave thaw %s --replace-hotfix`.", rollout.Service)
-	}
 	// The saved member list may be out of date, so refresh it before warning.
 	if a.missingServers() != "" && a.client.RefreshMemberList(ctx) == nil && a.missingServers() != "" {
 		view.line("Warning: %s.", a.missingServers())
 	}
 	return a.follow(ctx, rollout, uploaded, detach, view)
-}
-
-func followsABranch(s *api.GetServiceResponse) bool {
-	return s.GetService().GetSource() != nil && s.Head != ""
 }
 
 // missingServers says which servers must still be enrolled before any rollout can succeed, or is empty.
@@ -103,31 +97,92 @@ func (a *app) missingServers() string {
 	return ""
 }
 
-// registerAsOne registers a shipment's programs, and returns the build that stands for them all.
-func (a *app) registerAsOne(ctx context.Context, s *shipment, f *programFlags, view *progress) (build string, _ error) {
-	if err := a.register(ctx, a.client, s, f, view); err != nil {
-		return "", err
-	}
-	if len(s.variants()) == 0 {
-		return s.publications[0].Build, nil
-	}
-	bundle := fleet.NewBundle(s.variants())
-	if _, err := a.client.RegisterBuild(ctx, &api.RegisterBuildRequest{Service: s.name, Build: bundle.Id, Variants: bundle.Variants}); err != nil {
-		return "", refusedError(err)
-	}
-	view.line("Build %s consists of %s.", short(bundle.Id), describeVariants(bundle.Variants))
-	return bundle.Id, nil
+// programFlags say where `ship` and `publish` find a program, and an earlier one to send it as a delta against.
+type programFlags struct {
+	image, platform string
+	base, baseCache string
+	scratch         string // a temporary folder for unpacked images, or empty
 }
 
-func uploadForRollout(ctx context.Context, s *shipment, view *progress) error {
-	if err := s.upload(ctx, view); err != nil {
+func (f *programFlags) addTo(c *cobra.Command) {
+	c.Flags().StringVar(&f.image, "image", "", "instead of PATH, a container `image`: a name in a registry, an OCI layout or a docker save file")
+	c.Flags().StringVar(&f.platform, "platform", "linux/"+runtime.GOARCH, "the hosts' `platform`, which an image must be for")
+	c.Flags().StringVar(&f.base, "base", "", "the `path` of a program that was shipped earlier; only the differences from it are uploaded")
+	c.Flags().StringVar(&f.baseCache, "fetch-base", "",
+		"download the build that hosts run into this `folder`, or update it there, and upload only the differences from it")
+}
+
+func (f *programFlags) cleanUp() { _ = os.RemoveAll(f.scratch) }
+
+// register makes a program known to the fleet. Args has its path, unless it is an image.
+func (a *app) register(ctx context.Context, registry publish.Registry, service string, args []string, f *programFlags, view *progress) (
+	_ *publish.Publication, err error) {
+	go publish.Connect(ctx, a.client)
+	fetched := make(chan []*artifact.Source, 1)
+	go func() { fetched <- a.fetchBase(ctx, service, f.baseCache) }()
+	basePath := f.base
+	if f.image != "" {
+		if f.scratch, err = os.MkdirTemp("", "fleetwave-image"); err != nil {
+			return nil, err
+		}
+		args = []string{""}
+		if args[0], basePath, err = a.unpackImages(ctx, service, f.image, f.base, f.platform, f.scratch); err != nil {
+			return nil, err
+		}
+	}
+	source, err := cut(args[0])
+	if err != nil {
+		return nil, err
+	}
+	for _, warning := range source.Warnings() {
+		view.line("Warning: %s.", warning)
+	}
+	bases := <-fetched
+	if basePath != "" {
+		base, err := artifact.Cut(basePath)
+		if err != nil {
+			return nil, err
+		}
+		bases = append(bases, base)
+	}
+	publication, err := publish.Register(ctx, registry, a.id, service, source, bases...)
+	if err != nil {
+		// Even if the build was registered, no rollout has been requested.
+		return nil, refusedError(err)
+	}
+	if basePath != "" && !publication.SendsDeltas() {
+		view.line("Warning: the stores do not have the program at %s, so the upload cannot be a delta against it.", basePath)
+	}
+	return publication, nil
+}
+
+func uploadForRollout(ctx context.Context, publication *publish.Publication, view *progress) error {
+	if err := publication.Upload(ctx, view.uploading); err != nil {
 		return err
 	}
 	// One store has it now, so the rollout can do without this process, and a failure from here on does not end it.
-	if err := s.awaitReady(ctx); err != nil && ctx.Err() == nil {
+	if err := publication.AwaitReady(ctx); err != nil && ctx.Err() == nil {
 		view.line("The build is not known to be in two regions yet: %s", client.Message(err))
 	}
 	return nil
+}
+
+// fetchBase returns the service's base after fetching it into a folder, if one is given. Without a base the upload is only larger.
+func (a *app) fetchBase(ctx context.Context, service, folder string) []*artifact.Source {
+	if folder == "" {
+		return nil
+	}
+	bases := &publish.Bases{Dir: filepath.Join(folder, service)}
+	answer, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service})
+	if len(answer.GetBases()) > 0 {
+		if err = a.client.RefreshMemberList(ctx); err == nil {
+			err = bases.Fetch(ctx, a.id, answer.Bases[0])
+		}
+	}
+	if err != nil && ctx.Err() == nil {
+		fmt.Fprintf(a.stderr, "Warning: going on without a base: %s.\n", client.Message(err))
+	}
+	return bases.Held()
 }
 
 func cut(path string) (*artifact.Source, error) {
@@ -155,5 +210,5 @@ func (a *app) abandon(ctx context.Context, rollout *api.Rollout, cause error, vi
 			fmt.Errorf("%s, and rollout %s is not known to have ended: see `fleetwave watch %[2]s`",
 				reason, rollout.Id), abortErr)}
 	}
-	return a.printEnding(ctx, ended, view)
+	return a.printEnding(ended, view)
 }

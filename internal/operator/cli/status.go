@@ -80,9 +80,6 @@ func serviceTable(services []*api.ServiceStatus, problems []diagnosis.Problem, n
 			if s.Excluded != nil {
 				healthy += fmt.Sprintf(", %d excluded", s.Excluded.Count)
 			}
-			if s.Drained != nil {
-				healthy += fmt.Sprintf(", %d drained", s.Drained.Count)
-			}
 			t.add(s.Service, short(s.StableBuild), short(s.StableCommit), healthy, s.QueuedCommits, serviceState(s, problems, nowMs)+describeOldPrograms(s.Health.GetOldPrograms()))
 		}
 	}
@@ -110,9 +107,6 @@ func serviceState(s *api.ServiceStatus, problems []diagnosis.Problem, nowMs int6
 	if p := s.PendingSettings; p != nil && p.WithdrawnWith == "" {
 		parts = append(parts, describePending(p))
 	}
-	if slices.ContainsFunc(s.Pins, func(p *api.PinStatus) bool { return fleet.IsWholePin(p.Pin) && p.Pin.Ending == nil }) {
-		parts = append(parts, "pinned")
-	}
 	switch ending := s.Rollout.GetEnding(); {
 	case len(parts) > 0:
 		return strings.Join(parts, "; ")
@@ -136,7 +130,7 @@ func describePending(p *api.PendingSettings) string {
 		outlook += fmt.Sprintf(", and rejected ones (%s), which stay out until they are applied again", strings.Join(p.Rejected, ", "))
 	}
 	if len(p.RejectedSecrets) > 0 {
-		outlook += fmt.Sprintf("; a secret (%s) must be set again for that, with another value or --again", strings.Join(p.RejectedSecrets, ", "))
+		outlook += fmt.Sprintf("; a secret (%s) must be set again for that", strings.Join(p.RejectedSecrets, ", "))
 	}
 	return fmt.Sprintf("pending settings (revision %d: %s), which %s", p.Revision, strings.Join(p.Changes, ", "), outlook)
 }
@@ -145,12 +139,6 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 	t := newTable()
 	t.add("Service", s.Service)
 	t.add("State", serviceState(s, problems, nowMs)+describeOldPrograms(s.Health.GetOldPrograms()))
-	if len(s.After) > 0 {
-		t.add("After", strings.Join(s.After, ", "))
-	}
-	if s.SingleRun != nil {
-		t.add("Runs once", fleet.DescribeSingleRun(s.SingleRun))
-	}
 	addStages(t, s.Stages)
 	if s.StableBuild != "" && len(s.Stages) == 0 {
 		t.add("Stable", describeRelease(&api.Release{Build: s.StableBuild, Commit: s.StableCommit}))
@@ -160,20 +148,9 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 	} else if r != nil {
 		t.addf("Rollout", "%s. %s", r.Id, waveLine(r))
 	}
-	for _, v := range s.Variants {
-		t.addf("For "+v.Variant.GetProcessor(), "%s, %s, healthy on %d of %s",
-			short(v.Variant.GetBuild()), size(v.Variant.GetSizeBytes()), v.Counts.GetHealthy(), count(v.Counts.GetHosts(), "host"))
-	}
 	if s.Excluded != nil {
 		t.add("Excluded", diagnosis.Names(s.Excluded))
 	}
-	if s.Drained != nil {
-		t.add("Drained", diagnosis.Names(s.Drained))
-	}
-	if s.AwaitingDrain != nil {
-		t.add("To drain", diagnosis.Names(s.AwaitingDrain))
-	}
-	addPins(t, s.Pins)
 	if s.Traffic != "" {
 		t.add("Traffic", s.Traffic)
 	}
@@ -202,10 +179,6 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 	}
 	if more := int(s.HeldCommits) - len(s.Held); more > 0 {
 		t.addf("", "and %d more: see `fleetwave commits %s`", more, s.Service)
-	}
-	if s.RunsOnce { // No host switches or stays healthy.
-		a.printf("%s", t)
-		return
 	}
 	a.printf("%s\n\n%s", t, regionTable(s, false))
 	if flow := describeSources(s.Flow); flow != "" && bringsBuild(s.Rollout) && s.Rollout.Ending == nil {

@@ -20,7 +20,7 @@ func TestNewSettingsMoveNoBytes(t *testing.T) {
 			rollout: &api.Rollout{Release: &api.Release{Build: "new"}, Previous: &api.Release{Build: previous}},
 			status:  &api.ServiceStatus{Flow: &api.Flow{DoneBytes: 100, WanBytes: 50}},
 		}
-		if said := p.moved(false); strings.Contains(said, "hosts received") != want {
+		if said := p.moved(); strings.Contains(said, "hosts received") != want {
 			t.Errorf("after build %s: %q", previous, said)
 		}
 	}

@@ -4,7 +4,9 @@
 package dev
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,11 +16,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/vishvananda/netlink"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -58,8 +59,6 @@ type Config struct {
 	Builders int
 	// Address, if set, is the first of the fleet's block of loopback addresses. A fleet waits until no other is using them.
 	Address string
-	// Flags has more flags for some nodes, by their names.
-	Flags map[string][]string
 	// Env is added to the environment of every node.
 	Env []string
 	Log *slog.Logger
@@ -156,11 +155,18 @@ func claimAddresses(from int) (net.Listener, error) {
 // hasListenersBeside reports whether anything listens at another address of the same block. The programs of a fleet that has been
 // killed go on doing that, and would keep their ports from those of the next.
 func hasListenersBeside(first net.IP) bool {
-	block := net.IPNet{IP: first, Mask: net.CIDRMask(24, 32)}
-	sockets, _ := netlink.SocketDiagTCP(syscall.AF_INET)
-	return slices.ContainsFunc(sockets, func(s *netlink.Socket) bool {
-		return s.State == netlink.TCP_LISTEN && block.Contains(s.ID.Source) && !s.ID.Source.Equal(first)
-	})
+	const listening = "0A"
+	table, _ := os.ReadFile("/proc/net/tcp")
+	for line := range strings.Lines(string(table)) {
+		var address uint32
+		if fields := strings.Fields(line); len(fields) > 3 && fields[3] == listening {
+			_, _ = fmt.Sscanf(fields[1], "%x:", &address)
+		}
+		if ip := binary.NativeEndian.AppendUint32(nil, address); bytes.Equal(ip[:3], first[:3]) && ip[3] != first[3] {
+			return true
+		}
+	}
+	return false
 }
 
 func layOut(claimed *net.TCPAddr, regions []string, hostsPerRegion, builders int) (nodes []*api.Node) {
@@ -275,7 +281,6 @@ func (f *Fleet) spawn(n *api.Node, token string) error {
 	if n.Role != api.Role_ROLE_CONTROLLER {
 		args = append(args, "--name", n.Name, "--region", n.Region, "--advertise", n.Address)
 	}
-	args = append(args, f.Flags[n.Name]...)
 	if n.Role == api.Role_ROLE_BUILDER {
 		args = append(args, "--trust-committers")
 	}

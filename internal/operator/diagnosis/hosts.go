@@ -3,7 +3,6 @@ package diagnosis
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -18,7 +17,7 @@ var newLeader = Problem{
 
 // silentHosts returns one problem for the silent hosts of all services, since a host usually belongs to several.
 func silentHosts(services []*api.ServiceStatus) []Problem {
-	p := Problem{Kind: Stuck, Subject: "hosts"}
+	p := Problem{Kind: Stuck, Subject: "hosts", Next: "start the agent, or take the host out of the count with " + excludeCommand}
 	// The services of which no host reports, whose rollout cannot finish, and whose next rollout could not succeed.
 	var unseen, rolling, blocked []string
 	var names, late []string
@@ -36,9 +35,6 @@ func silentHosts(services []*api.ServiceStatus) []Problem {
 		p.Services, p.Grave = append(p.Services, s.Service), p.Grave || blocks
 		if blocks || s.Overdue.GetSilent() > 0 {
 			p.Order = "exclude"
-		}
-		if blocks {
-			p.Places = append(p.Places, darkPlaces(s)...)
 		}
 		names = slices.Concat(names, silent.GetNames(), s.Overdue.GetSilentNames(), s.Unreturned.GetNames())
 		total = max(total, silent.GetCount(), s.Overdue.GetSilent(), s.Unreturned.GetCount())
@@ -70,21 +66,9 @@ func silentHosts(services []*api.ServiceStatus) []Problem {
 	p.Hosts = names[:min(len(names), maxNamed)]
 	p.Title = "Host " + list(names, total) + " is silent"
 	why := "Its agent does not report: the machine may be off, frozen or cut off"
-	p.Next = "start the agent, or ship without it: " + excludeUntilBack(strings.Join(names, " "))
-	if int(total) > len(names) {
-		p.Next = "start the agent, or take the host out of the count with " + excludeCommand
-	}
 	if total > 1 {
 		p.Title = fmt.Sprintf("%d hosts are silent: %s", total, list(names, total))
 		why, p.Next = "Their agents do not report: the machines may be off, frozen or cut off", "`fleetwave hosts --troubled`; "+p.Next
-	}
-	if p.Places = slices.Compact(slices.Sorted(slices.Values(p.Places))); len(p.Places) > 0 {
-		var commands []string
-		for _, place := range p.Places {
-			commands = append(commands, excludeUntilBack(place))
-		}
-		why = "No host with " + strings.Join(p.Places, ", or with ") + " reports: the power or the network may be down there"
-		p.Next = "to ship without them, run " + strings.Join(commands, " and ")
 	}
 	if len(unseen) > 0 {
 		p.Kind, p.Title, why = Outage, all(unseen)+" may be down: every host is silent", sentences(p.Title, why)
@@ -92,56 +76,6 @@ func silentHosts(services []*api.ServiceStatus) []Problem {
 		p.Title += ", which holds up the rollout of " + all(rolling)
 	}
 	p.Detail = sentences(append([]string{why, when(len(blocked) > 0, "No rollout of "+all(blocked)+" can succeed meanwhile")}, late...)...)
-	return []Problem{p}
-}
-
-func excludeUntilBack(hosts string) string {
-	return "`fleetwave hosts exclude " + hosts + " --until-back --reason outage`"
-}
-
-// darkPlaces returns the selectors of a service's lost racks and regions. A lone host is better known by its name, and to exclude
-// all of a service's hosts would let nothing ship.
-func darkPlaces(s *api.ServiceStatus) (selectors []string) {
-	if silent := s.Health.GetSilent().GetCount(); silent > 1 && silent < s.Health.Hosts {
-		for _, place := range s.DarkPlaces {
-			selectors = append(selectors, place.Selector)
-		}
-	}
-	return selectors
-}
-
-// slowHosts returns the problem of hosts that are far behind, if they set the pace or would without ignore_slow.
-func slowHosts(s *api.ServiceStatus) []Problem {
-	var causes, names []string
-	var counted, ignored uint32
-	for _, group := range s.Stragglers {
-		cause := "For no known reason"
-		if what := fleet.BottleneckName(group.Bottleneck); what != "" {
-			cause = "Held up by the " + what
-		}
-		causes = append(causes, cause+when(group.Ignored, ", and out of the count")+": "+Names(group.Hosts))
-		if group.Ignored {
-			ignored += group.Hosts.GetCount()
-		} else {
-			counted, names = counted+group.Hosts.GetCount(), append(names, group.Hosts.GetNames()...)
-		}
-	}
-	spare := fleet.MayBeMissing(int(s.Rollout.GetHostCount())) - int(s.Health.GetSilent().GetCount())
-	p := Problem{Kind: Stuck, Detail: sentences(causes...)}
-	switch {
-	case counted > 0 && int(counted) > spare:
-		command := excludeCommand
-		if int(counted) == len(names) {
-			command = "`fleetwave hosts exclude " + strings.Join(names, " ") + " --reason slow`"
-		}
-		p.Title = fmt.Sprintf("The rollout of %s goes at the pace of %s: %s", s.Service, count(counted, "slow host"), list(names, counted))
-		p.Next, p.Order, p.Hosts = "mend that, set `rollout.ignore_slow`, or run "+command, "exclude", names[:min(len(names), maxNamed)]
-	case ignored > 0:
-		p.Title = fmt.Sprintf("The rollout of %s goes on without %s", s.Service, count(ignored, "slow host"))
-		p.Next = "mend that, since a host runs older code until it catches up"
-	default:
-		return nil
-	}
 	return []Problem{p}
 }
 
@@ -154,7 +88,7 @@ func departedHosts(s *api.ServiceStatus) []Problem {
 	return []Problem{{
 		Kind: Stuck, Grave: true, Order: "exclude", Hosts: gone.Names[:min(len(gone.Names), maxNamed)],
 		Title:  fmt.Sprintf("The rollout of %s counts %s that the service no longer has: %s", s.Service, count(gone.Count, "host"), Names(gone)),
-		Detail: sentences("A rollout goes on counting a host that its service file drops, or that leaves when the build could be the cause, so this one cannot succeed"),
+		Detail: sentences("A rollout counts the hosts that it began with, even one that leaves or gets other labels, so this one cannot succeed"),
 		Next:   excludeCommand,
 	}}
 }

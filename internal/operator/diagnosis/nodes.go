@@ -201,12 +201,6 @@ func (s *Survey) storeProblems() []Problem {
 			Next:   "look in its log for the error",
 		})
 	}
-	for _, store := range s.Leader.SlowStores {
-		problems = append(problems, Problem{
-			Kind: Node, Subject: store, Title: "Store " + store + " is much slower than the others",
-			Detail: sentences("Builds go to stores of two other regions meanwhile"), Next: "check its disk or bucket, and its links",
-		})
-	}
 	return problems
 }
 

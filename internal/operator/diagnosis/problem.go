@@ -45,13 +45,11 @@ type Problem struct {
 	Services []string `json:"services"`
 	// HoldsUp are the services whose wait it explains, so that the wait need not be shown as well.
 	HoldsUp []string `json:"holdsUp"`
-	// Order is set if one order ends the problem: resume, thaw, approve, goBack, exclude or include. Stage is the stage that an approval
+	// Order is set if one order ends the problem: resume, thaw, approve, exclude or include. Stage is the stage that an approval
 	// is for, and Hosts are the first few of those to exclude or include.
 	Order string   `json:"order,omitempty"`
 	Stage string   `json:"stage,omitempty"`
 	Hosts []string `json:"hosts,omitempty"`
-	// Places are the selectors of whole racks or regions to exclude, in place of Hosts.
-	Places []string `json:"places,omitempty"`
 }
 
 // Diagnose returns the problems of a fleet, most important first. The survey is nil if the nodes have not been asked yet.

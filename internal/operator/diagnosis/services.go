@@ -14,9 +14,6 @@ func running(s *api.ServiceStatus) bool { return s.Rollout != nil && s.Rollout.E
 
 // tooMany reports whether a rollout could not do without so many of a service's hosts. A large fleet always lacks a few.
 func tooMany(s *api.ServiceStatus, hosts *api.SomeHosts) bool {
-	if s.RunsOnce { // One host is enough.
-		return hosts.GetCount() >= max(1, s.Health.GetHosts())
-	}
 	return int(hosts.GetCount()) > fleet.MayBeMissing(int(s.Health.GetHosts()))
 }
 
@@ -39,10 +36,6 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 			p.Title, p.Next = "A builder cannot build "+services, "repair what the error names, and read that builder's log"
 		} else if strings.Contains(trouble, buildqueue.CannotRevert) {
 			p.Title, p.Next = "A builder cannot revert a culprit of "+services, "repair what the error names, or revert the commit yourself"
-		} else if strings.Contains(trouble, buildqueue.TooFew) {
-			p.Title, p.Next = "Commits of "+services+" come faster than they can be tried", "add builders or raise their --jobs, or add canaries"
-		} else if strings.Contains(trouble, buildqueue.NoBuilderFor) || strings.Contains(trouble, buildqueue.CannotShip) {
-			p.Title, p.HoldsUp = "Commits of "+services+" cannot reach every processor", p.Services
 		} else if trouble == buildqueue.NoBuilder {
 			p.Kind, p.Subject, p.Title, p.Next = Node, "builders", "No builder is working", "start `fleetwave builder`"
 			p.Detail, p.HoldsUp = sentences("No commit of "+services+" is seen or built"), p.Services
@@ -53,9 +46,8 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 
 // serviceProblems returns the problems that belong to one service alone.
 func serviceProblems(s *api.ServiceStatus) []Problem {
-	problems := slices.Concat(programsFailing(s), departedHosts(s), slowHosts(s), lateForRollback(s), blockedRollback(s), deadCanaries(s), badCommits(s),
-		forgeProblems(s), lostBuild(s), droppedWebhooks(s), waitingForOrders(s), rejectedSettings(s), repeatedInVain(s), dataProblems(s), orderProblems(s), failedAudit(s))
-	problems = slices.Concat(problems, neededReplicas(s), mostlySetAside(s), pinProblems(s), agedFault(s))
+	problems := slices.Concat(programsFailing(s), departedHosts(s), lateForRollback(s), blockedRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s), lostBuild(s),
+		droppedWebhooks(s), waitingForOrders(s), rejectedSettings(s), repeatedInVain(s), dataProblems(s))
 	for i := range problems {
 		problems[i].Subject, problems[i].Services = s.Service, []string{s.Service}
 	}
@@ -96,7 +88,7 @@ func programsFailing(s *api.ServiceStatus) (problems []Problem) {
 	case health != nil && health.Hosts == 0 && s.StableBuild != "":
 		problems = append(problems, Problem{
 			Kind: Outage, Grave: true, Title: s.Service + " has no hosts",
-			Detail: "It has a stable build, but no host counts for it: its hosts section matches none, or all are excluded, drained or canaries.",
+			Detail: "It has a stable build, but no host counts for it: its hosts section matches none, or all are excluded or canaries.",
 			Next:   "compare its hosts section with `fleetwave hosts`, or `fleetwave delete " + s.Service + " --reason TEXT`",
 		})
 	case isDown:

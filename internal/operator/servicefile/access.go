@@ -95,8 +95,6 @@ func grantFields(g *api.RoleGrant) fields {
 		"groups": func(v value) { g.Groups = v.texts() },
 		// The services that the role is for. Default: all.
 		"services": func(v value) { g.Services = v.texts() },
-		// With `deploy`: whether they may pin refs. Default: `false`.
-		"unmerged": func(v value) { g.Unmerged = v.oneOf("true", "false") == "true" },
 		// `view`, `deploy` or `admin`. A caller has the highest that any grant gives.
 		"role": func(v value) { g.Role, _ = fleet.ParseRole(v.text()) }, // CheckGrant reports a wrong one.
 		// The token must have all of these, with exactly these values.

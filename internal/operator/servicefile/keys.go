@@ -2,7 +2,6 @@ package servicefile
 
 import (
 	"fmt"
-	"path/filepath"
 	"regexp"
 	"strings"
 
@@ -19,11 +18,9 @@ func serviceFields(s *api.Service) fields {
 		"name": text(&s.Name),
 		// Where builds come from. Leave it out if you only use `ship`.
 		"source": section(&s.Source, sourceFields),
-		// Up to 16 services of the same branch. A commit reaches no host of this one until it is live or ignored in those, and in all before them.
-		"after": func(v value) { s.After = v.texts() },
 		// How a host runs a build. A change here rolls out by itself.
 		"run": section(&s.Run, func(r *api.Run) fields { return runFields(r, &s.StartFirstStated) }),
-		// Labels, each with a value or a list. A host must match all. `name`, `region`, `rack` and `processor` count too. Default: all hosts.
+		// Labels, each with a value or a list. A host must match all. `name`, `region` and `rack` count too. Default: all hosts.
 		"hosts": func(v value) { s.Hosts = selector(v) },
 		// Up to 8 URLs that get signed webhooks.
 		"notify": func(v value) { s.Notify = v.texts() },
@@ -36,7 +33,7 @@ func serviceFields(s *api.Service) fields {
 
 func sourceFields(s *api.Source) fields {
 	return fields{
-		// Anything that git on the builders can fetch. A relative path starts at the file's folder.
+		// Anything that git on the builders can fetch. A path that begins with `./` or `../` starts at the file's folder.
 		"repository": text(&s.Repository),
 		// Every commit on its first-parent line ships. Default: `main`.
 		"branch": text(&s.Branch),
@@ -48,37 +45,8 @@ func sourceFields(s *api.Source) fields {
 		"verify": text(&s.VerifyCommand),
 		// What an image that the build leaves must be for, such as `linux/arm64`. Default: the builder's own.
 		"platform": text(&s.Platform),
-		// Such as `[amd64, arm64]`. Each commit gets a build for each, by a builder with that processor. Default: one build, by any builder.
-		"processors": func(v value) { s.Processors = v.texts() },
-		// Whether any builder may build for any of those. `build` must then read `$FLEETWAVE_PROCESSOR`. Default: `false`.
-		"cross_compile": func(v value) { s.CrossCompile = v.oneOf("true", "false") == "true" },
 		// Whether a checkout has the repository's tags, as of the builder's last fetch. Default: `true`.
 		"tags": func(v value) { s.WithoutTags = v.oneOf("true", "false") == "false" },
-		// The submodules that builders fetch, each as `PATH: REPOSITORY`. A nested one has its whole path.
-		"submodules": func(v value) {
-			s.Submodules = map[string]string{}
-			if !v.isSection() && !v.isNull() {
-				v.complain("must give each submodule's path and repository, as in `{lib: \"https://example.com/lib.git\"}`, since any commit can change .gitmodules")
-			}
-			for path, repository := range v.entries() {
-				s.Submodules[filepath.Clean(path)] = repository.text()
-			}
-		},
-		// Whether builders fetch the files of Git LFS, for which they need `git-lfs`. Default: `false`.
-		"lfs": func(v value) { s.Lfs = v.oneOf("true", "false") == "true" },
-		// Writes every file anew into an ordinary folder, for a build that gives its path to a daemon, as `docker run -v` does. Default: `false`.
-		"plain_checkout": func(v value) { s.PlainCheckout = v.oneOf("true", "false") == "true" },
-		// With `true`, a build starts in an earlier one's tree. With `confirmed`, only canaries get that build, and a clean one ships. Default: `false`.
-		"incremental": func(v value) {
-			name := v.oneOf("true", "confirmed", "false")
-			s.Incremental = api.Source_Incremental(api.Source_Incremental_value["INCREMENTAL_"+strings.ToUpper(name)])
-		},
-		// Files, written as for `paths`, whose edits are built clean, as those of the usual build files are. With `!`, not even a new or deleted one is.
-		"clean_on": func(v value) { s.CleanOn = v.texts() },
-		// The least time between the clean builds that check incremental ones. Default: `10m`.
-		"audit_every": positiveMillis(&s.AuditEveryMs),
-		// Lets a server that the build starts, such as Bazel's, live on for the next incremental build. Default: `false`.
-		"keep_server": func(v value) { s.KeepServer = v.oneOf("true", "false") == "true" },
 		// A longer build has failed. Default: `20m`.
 		"timeout": positiveMillis(&s.BuildTimeoutMs),
 		// How often builders look for commits. Default: `1s`.
@@ -128,8 +96,6 @@ func runFields(r *api.Run, startFirstStated *bool) fields {
 	return fields{
 		// Required, except in a container. A list of arguments, or a line. A line that needs a shell should begin with `exec`.
 		"command": command(&r.Command),
-		// For a program that is to exit, such as a migration. Each build runs at most once, on one host, and succeeds by exiting with 0. Default: `false`.
-		"once": func(v value) { r.Once = v.oneOf("true", "false") == "true" },
 		// Variables: a value, which every node can read, `{secret: NAME}` or `{secret_file: NAME}`.
 		"env": func(v value) { r.Env, r.Secrets = environment(v) },
 		// A list of variables that differ on some hosts. The last match wins.
@@ -165,8 +131,6 @@ func runFields(r *api.Run, startFirstStated *bool) fields {
 		"max_draining": func(v value) { r.MaxDraining = v.count() },
 		// When the program is ready and healthy. Default: while it lives and accepts connections.
 		"health": section(&r.Health, healthFields),
-		// A path for load balancers, which an `http` front answers itself, and fails before each planned stop.
-		"advertise": section(&r.Advertise, advertiseFields),
 		// With `container`, each build is an image. Default: `process`.
 		"runtime": func(v value) {
 			if v.oneOf("process", "container") == "container" {
@@ -189,15 +153,6 @@ func runFields(r *api.Run, startFirstStated *bool) fields {
 				entry.fields(portFields(r.Ports[name]))
 			}
 		},
-	}
-}
-
-func advertiseFields(a *api.Advertise) fields {
-	return fields{
-		// It gives 200 or 503, and never reaches the program. Default: `/ready`.
-		"path": text(&a.Path),
-		// How long it fails while the program still serves. A quarter of `rollback_deadline` at most. Default: `10s`.
-		"lead": positiveMillis(&a.LeadMs),
 	}
 }
 
@@ -244,8 +199,6 @@ func healthFields(h *api.Health) fields {
 		"timeout": positiveMillis(&h.TimeoutMs),
 		// This many in a row make a ready program unhealthy. Default: `3`.
 		"failures": func(v value) { h.Failures = v.count() },
-		// Go back to the old build at a new one's first failure, not its second. An accident may then end a sound rollout. Default: `false`.
-		"fail_fast": func(v value) { h.FailFast = v.oneOf("true", "false") == "true" },
 		// How long a new program has to pass its first check. Default: `60s`.
 		"start_timeout": positiveMillis(&h.StartTimeoutMs),
 		// Headers to send with `http`, as in `{Host: shop.example.com}`.
@@ -282,11 +235,6 @@ func rolloutFields(p *api.Policy) fields {
 		"every": func(v value) { p.EveryMs = v.millis(0) },
 		// Takes hosts that have long been silent out of the count.
 		"ignore_silent": section(&p.IgnoreSilent, ignoreSilentFields),
-		// Takes hosts that are far behind out of the count too, within `ignore_silent.max`.
-		"ignore_slow": func(v value) {
-			p.IgnoreSlowAfterMs = defaultSlowAfterMs
-			v.fields(ignoreSlowFields(p))
-		},
 		// The most hosts that switch at once: a number, a share such as `10%`, or a section.
 		"max_unavailable": func(v value) {
 			if v.isSection() {
@@ -304,31 +252,6 @@ func maxUnavailableFields(p *api.Policy) fields {
 		"total": func(v value) { p.MaxUnavailable = v.amount() },
 		// The same for each rack.
 		"per_rack": func(v value) { p.MaxUnavailablePerRack = v.amount() },
-		// The same for each value of a label, as in `{shard: 1}`.
-		"per": func(v value) {
-			p.MaxUnavailablePer = map[string]*api.Amount{}
-			for label, entry := range v.entries() {
-				p.MaxUnavailablePer[label] = entry.amount()
-			}
-		},
-		// How many hosts with each value of a label must stay healthy, as in `{shard: 2}`. It may be 0. Default: 1 for each label of `per`.
-		"keep": func(v value) {
-			p.KeepHealthy = map[string]uint32{}
-			for label, entry := range v.entries() {
-				if p.KeepHealthy[label] = 0; entry.node.Value != "0" {
-					p.KeepHealthy[label] = entry.count()
-				}
-			}
-		},
-	}
-}
-
-const defaultSlowAfterMs = 30_000
-
-func ignoreSlowFields(p *api.Policy) fields {
-	return fields{
-		// How long after half of the hosts a host may fetch or start the build; at least 10 s. Default: `30s`.
-		"after": positiveMillis(&p.IgnoreSlowAfterMs),
 	}
 }
 
@@ -347,14 +270,6 @@ func canaryFields(c *api.Canaries) fields {
 		"hosts": func(v value) { c.Hosts = selector(v) },
 		// How many run one build together. Default: `2`.
 		"group_size": func(v value) { c.GroupSize = v.count() },
-		// Times such as `[15m, 1h, 24h]`. For each, some canaries keep a stable build that long, so that faults which need time show.
-		"keep": func(v value) {
-			for _, item := range v.items() {
-				c.KeepMs = append(c.KeepMs, item.millis(1))
-			}
-		},
-		// How many do so for each time. Two canaries are always left to try commits. Default: `2`.
-		"keep_hosts": func(v value) { c.KeepHosts = v.count() },
 	}
 }
 

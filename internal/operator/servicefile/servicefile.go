@@ -28,7 +28,7 @@ var template string
 // Template is a commented file to start from.
 func Template(service string) string { return strings.ReplaceAll(template, "NAME", service) }
 
-// ReadAll parses the file at path. A repository given as a relative path is taken from the file's folder.
+// ReadAll parses the file at path. A repository given as ".", "./x" or "../x" is taken from the file's folder.
 func ReadAll(path string) ([]*api.Service, error) {
 	text, err := load(path)
 	if errors.Is(err, os.ErrNotExist) {
@@ -38,35 +38,13 @@ func ReadAll(path string) ([]*api.Service, error) {
 	}
 	services, err := ParseAll(path, text)
 	for _, s := range services {
-		fleet.RewriteRepositories(s.GetSource(), func(address string) string {
-			located, problem := locateRepository(filepath.Dir(path), address)
-			if problem != nil {
-				err = errors.Join(err, fmt.Errorf("%s: %w", path, problem))
+		if first, _, _ := strings.Cut(s.GetSource().GetRepository(), "/"); first == "." || first == ".." {
+			if s.Source.Repository, err = filepath.Abs(filepath.Join(filepath.Dir(path), s.Source.Repository)); err != nil {
+				return nil, err
 			}
-			return located
-		})
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return services, nil
-}
-
-// locateRepository makes a relative path absolute, since no builder could find it otherwise. It leaves any other repository as it is.
-func locateRepository(folder, repository string) (string, error) {
-	first, _, _ := strings.Cut(repository, "/")
-	isRemote := strings.Contains(first, ":") // That is git's own rule.
-	if isRemote || first == "" || strings.HasPrefix(first, "~") {
-		return repository, nil
-	}
-	path, err := filepath.Abs(filepath.Join(folder, repository))
-	if err != nil || first == "." || first == ".." {
-		return path, err
-	}
-	if _, err := os.Stat(path); err != nil {
-		return "", fmt.Errorf("the repository %q is no URL, and there is no folder %s: write https://HOST/PATH, USER@HOST:PATH or a folder's path", repository, path)
-	}
-	return path, nil
+	return services, err
 }
 
 // ParseAll returns a file's services, valid and with their defaults filled in. There is at least one. Each is a YAML document, or
@@ -93,22 +71,7 @@ func ParseAll(filename string, text []byte) (services []*api.Service, err error)
 	if err := file.errorIn(filename); err != nil {
 		return nil, err
 	}
-	return earliestFirst(services), nil
-}
-
-// earliestFirst moves each service ahead of those that come after it, so that they can be applied in that order.
-func earliestFirst(services []*api.Service) (ordered []*api.Service) {
-	var names []string
-	named := map[string]*api.Service{}
-	for _, s := range services {
-		names, named[s.Name] = append(names, s.Name), s
-	}
-	for _, name := range fleet.Reachable(names, func(name string) []string { return named[name].GetAfter() }) {
-		if named[name] != nil {
-			ordered = append(ordered, named[name])
-		}
-	}
-	return ordered
+	return services, nil
 }
 
 func readService(v value) *api.Service {
@@ -117,9 +80,7 @@ func readService(v value) *api.Service {
 	if v.fields(serviceFields(s)); len(v.problems) > 0 {
 		return s
 	}
-	if !s.Run.GetOnce() {
-		fleet.FillWaves(s.Policy, v.lines["rollout.bake"] > 0)
-	}
+	fleet.FillWaves(s.Policy, v.lines["rollout.bake"] > 0)
 	fleet.FillDefaults(s)
 	if v.lines["name"] == 0 {
 		v.note(v.line, "name is missing: give the service one")

@@ -66,7 +66,7 @@ func TestMistakesAreNamedWithTheirLines(t *testing.T) {
 		"name: a":                      "f:1: run.command is missing",
 		"name: a/b\nrun: {command: x}": `f:1: name "a/b" must be`,
 		good + "  lisen: :80":          "f:4: run.lisen is not a known key: did you mean listen?",
-		good + "replicas: 3": "f:4: replicas is not a known key: the keys here are after, hosts, name, " +
+		good + "replicas: 3": "f:4: replicas is not a known key: the keys here are hosts, name, " +
 			"notify, rollout, run, source",
 		good + "name: b":                                "f:4: the key name is also on line 1",
 		good + "\tenv: {}":                              "f:4: this is not YAML: indent with spaces",
@@ -291,21 +291,5 @@ func TestTheAPIHasTheDefaultsOfAFile(t *testing.T) {
 	throughAPI := &api.Service{}
 	if fleet.FillDefaults(throughAPI); err != nil || !proto.Equal(throughAPI.Policy, inFile.Policy) {
 		t.Errorf("got %v, %v", throughAPI.Policy, err)
-	}
-}
-
-func TestASubmoduleHasAPathAndARepositoryWhoseLoginIsHidden(t *testing.T) {
-	const file = "name: web\nrun: {command: ./run}\nsource: {repository: /repo, build: make, output: out, lfs: true, submodules: "
-	services, err := ParseAll("web.yaml", []byte(file+`{./lib/: "https://bot:hunter2@example.com/lib"}}`))
-	if err != nil || !services[0].Source.Lfs || !strings.Contains(services[0].Source.Submodules["lib"], "hunter2") {
-		t.Fatalf("it gave %v and %v", services, err)
-	}
-	if shown := fleet.DescribeService(services[0])["source.submodules"]; !strings.Contains(shown, "example.com") || strings.Contains(shown, "hunter2") {
-		t.Errorf("it is shown as %s", shown)
-	}
-	for value, want := range map[string]string{"true}": "path and repository", "{../lib: /lib}}": "inside the repository", "{lib: --help}}": "git can fetch"} {
-		if _, err := ParseAll("web.yaml", []byte(file+value)); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("%s gave %v", value, err)
-		}
 	}
 }

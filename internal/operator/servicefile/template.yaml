@@ -32,6 +32,3 @@ rollout:
   waves: [10, 100]     # cumulative percentages of the hosts
   bake: 10s            # how long each wave must stay healthy
   # deadline: 45m      # a rollout that has not succeeded by then is rolled back
-  # A success needs 99.5% of the hosts, dead and slow ones included. To keep shipping without a lost rack or a slow disk:
-  # ignore_silent: {after: 1m, max: 20%}
-  # ignore_slow: {after: 30s}

@@ -125,8 +125,7 @@ func (f *feed) publish(ctx context.Context, service string, statuses <-chan rece
 		plain := status.event("one")
 		if service == "" {
 			problems, _ := json.Marshal(diagnosis.Diagnose(survey, status.GetServices())) // It has only strings and booleans.
-			controllers, _ := json.Marshal(survey.Summaries())
-			plain = fmt.Appendf(status.event("all"), "event: problems\ndata: %s\n\nevent: controllers\ndata: %s\n\n", problems, controllers)
+			plain = fmt.Appendf(status.event("all"), "event: problems\ndata: %s\n\n", problems)
 		}
 		var deflated bytes.Buffer
 		compressor.Reset(&deflated)

@@ -112,30 +112,9 @@ func TestASilentHostIsNamedAndCanBeExcluded(t *testing.T) {
 	b.orders("Include "+host.Name, "it is back")
 	b.sees("#progress", "100%", "of 3 hosts")
 
-	t.Log("a region is excluded until it is back")
-	other := c.Of(api.Role_ROLE_HOST)[1]
-	c.signal(syscall.SIGSTOP, host)
-	c.signal(syscall.SIGSTOP, other)
-	defer c.signal(syscall.SIGCONT, other)
-	b.sees("#main", "fleetwave hosts exclude region="+other.Region+" --until-back")
-	b.orders("Exclude region="+other.Region+" until back", "its power is out")
-	b.sees("#progress", "of 2 hosts", "1 more excluded")
-	c.signal(syscall.SIGCONT, host)
-	c.signal(syscall.SIGCONT, other)
-	b.sees("#progress", "100%", "of 3 hosts")
-
-	t.Log("a host is drained")
-	c.Do(t, "hosts", "drain", host.Name, "--reason", "a new disk")
-	b.sees("#progress", "of 2 hosts", "1 more drained")
-	c.Do(t, "hosts", "drain", host.Name, "--reason", "a new disk", "--wait")
-	b.searches(host.Name)
-	b.sees("#found", "Drained", "a new disk")
-	b.types(kb.Escape)
-
 	t.Log("other searches")
 	for query, want := range map[string]string{
 		"us-east": "us-east-1", "sho": "Services", "region=us-east,eu-west": "2 hosts", cards[:3]: "too short", "tier=none": "No host has",
-		"region != us-east,eu-west": "ap-south-1",
 	} {
 		b.searches(query)
 		b.sees("#found", want)

@@ -33,7 +33,6 @@ var encode = protojson.MarshalOptions{EmitDefaultValues: true}
 func mountCalls(mux *http.ServeMux) {
 	mux.Handle("POST /api/GetBuild", read((*client.Client).GetBuild))
 	mux.Handle("POST /api/GetCommit", read((*client.Client).GetCommit))
-	mux.Handle("POST /api/GetDeliveryReport", read((*client.Client).GetDeliveryReport))
 	mux.Handle("POST /api/GetRollout", read((*client.Client).GetRollout))
 	mux.Handle("POST /api/GetService", read((*client.Client).GetService))
 	mux.Handle("POST /api/ListCommits", read((*client.Client).ListCommits))
@@ -44,13 +43,10 @@ func mountCalls(mux *http.ServeMux) {
 	mux.Handle("POST /api/Approve", order((*client.Client).Approve))
 	mux.Handle("POST /api/ChangeNode", order(changeCount))
 	mux.Handle("POST /api/Freeze", order((*client.Client).Freeze))
-	mux.Handle("POST /api/HandOver", order((*client.Client).HandOver))
 	mux.Handle("POST /api/LiftBar", order((*client.Client).LiftBar))
-	mux.Handle("POST /api/Resolve", order((*client.Client).Resolve))
 	mux.Handle("POST /api/Rollback", order((*client.Client).Rollback))
 	mux.Handle("POST /api/Steer", order((*client.Client).Steer))
 	mux.Handle("POST /api/Thaw", order((*client.Client).Thaw))
-	mux.Handle("POST /api/Unpin", order((*client.Client).Unpin))
 
 	mux.HandleFunc("POST /api/WhoAmI", whoAmI)
 	mux.HandleFunc("GET /api/status", streamStatus)
@@ -185,18 +181,11 @@ func showLog(w http.ResponseWriter, r *http.Request) {
 	if query.Has("host") {
 		err = copyProgramLog(ctx, w, caller, query.Get("service"), query.Get("host"))
 	} else {
-		err = copyBuildLog(ctx, w, caller, query.Get("service"), query.Get("commit"))
+		err = publish.ReadLog(ctx, caller.id, query.Get("service"), query.Get("commit"), false, w)
 	}
 	if err != nil {
 		fmt.Fprintf(w, "[The log cannot be read: %s]\n", client.Message(err))
 	}
-}
-
-func copyBuildLog(ctx context.Context, w io.Writer, caller *session, service, commit string) error {
-	asking, cancel := context.WithTimeout(ctx, readTimeout/2)
-	defer cancel()
-	known, _ := caller.client.GetService(asking, &api.GetServiceRequest{Service: service}) // Most logs can be read without a leader.
-	return publish.ReadLogs(ctx, caller.id, service, commit, known.GetService().GetSource().GetProcessors(), false, w)
 }
 
 func copyProgramLog(ctx context.Context, w io.Writer, caller *session, service, host string) error {

@@ -5,24 +5,20 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-func (r *Relay) adoptGoal(from *Leader, signed *api.Signed) error {
+func (r *Relay) adoptGoal(signed *api.Signed) error {
 	goal := &api.Goal{}
 	if err := r.open(signed, goal); err != nil {
 		return fmt.Errorf("goal: %w", err)
 	}
-	if from.sent[goal.Service] == nil {
-		from.sent[goal.Service] = &sentSum{}
-	}
 	s, known := r.serviceNamed[goal.Service]
 	if !known {
-		s = &service{sum: newSum(), dismissal: r.dismissalOf(goal.Service), place: len(r.services), hosts: roaring.New()}
+		s = &service{sum: newSum(), dismissal: r.dismissalOf(goal.Service)}
 		r.services = append(r.services, s)
 		r.serviceNamed[goal.Service] = s
 	} else if goal.Epoch <= s.goal.Epoch {
@@ -32,27 +28,23 @@ func (r *Relay) adoptGoal(from *Leader, signed *api.Signed) error {
 	if !known || !onlyReassigns(s.goal, goal) {
 		s.commonSince = goal.Epoch
 	}
-	regrouped := !maps.Equal(groupsOf(s.goal), groupsOf(goal)) || fleet.VariesByProcessor(s.goal) != fleet.VariesByProcessor(goal)
+	regrouped := !maps.Equal(groupsOf(s.goal), groupsOf(goal))
 	s.goal, s.signed, s.shares = goal, signed, fleet.Partition(goal)
 	s.scopes, s.candidates = s.shares.Scopes(), comparedCandidates(goal)
 	s.compared = map[[2]*api.Assignment]bool{}
 
-	if reselect {
-		for h := range r.eachHost {
+	for h := range r.eachHost {
+		if reselect {
 			r.updateMembership(h, s)
 		}
-	}
-	if !known {
-		for _, h := range slices.Collect(maps.Values(r.aheadOfGoals)) {
+		if !known {
 			r.count(h, h.report) // what it said of this service has been left out so far
 		}
-	}
-	for h := range r.hostsIn(s.hosts) {
-		if h.needsOrders(h.part(s)) {
+		if p := h.part(s); p != nil && h.needsOrders(p) {
 			r.wake(h)
 		}
 	}
-	r.fleet.unplanned = r.fleet.unplanned || ((reselect || regrouped) && !s.hosts.IsEmpty())
+	r.fleet.unplanned = r.fleet.unplanned || reselect || regrouped
 	return nil
 }
 

@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,7 +38,6 @@ type part struct {
 	service  *service
 	member   bool               // the goal selects the host
 	reported *api.ServiceReport // what the service's sum now counts for this host
-	incoming *api.ServiceReport // set only while a report is being counted
 	scores   []hostScore        // one for each candidate that the host serves, or is a control for
 
 	sentEpoch      uint64
@@ -59,7 +59,6 @@ func (h *Host) ensurePart(s *service) *part {
 	if p == nil {
 		p = &part{service: s}
 		h.parts = append(h.parts, p)
-		s.hosts.Add(h.node.Number)
 	}
 	return p
 }
@@ -90,7 +89,7 @@ func (r *Relay) hasOldLabels(h *Host) bool {
 		return false
 	}
 	known := r.fleet.hosts[h.node.Number]
-	return known != nil && !fleet.SameLabels(known, h.node)
+	return known != nil && !maps.Equal(known.Labels, h.node.Labels)
 }
 
 // Join adds a connection from the host that the certificate names. An earlier connection from that host is removed, and
@@ -118,9 +117,6 @@ func (r *Relay) Leave(h *Host) {
 		return
 	}
 	r.count(h, nil)
-	for _, p := range h.parts {
-		p.service.hosts.Remove(h.node.Number)
-	}
 	h.gone = true
 	delete(r.hosts, h.node.Number)
 	r.connected.Remove(h.node.Number)

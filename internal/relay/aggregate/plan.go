@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -144,10 +145,10 @@ type Planner struct {
 type plan struct {
 	selector         *api.Selector
 	selected, placed *roaring.Bitmap // the service's hosts, and those of them that are not absent
-	layout           *layouts
+	layout           *swarm.Layout
 	// Each of the goal's named groups has a swarm of its own too. groups is what groupsOf returned.
 	groups       map[string]string
-	groupLayouts []*layouts
+	groupLayouts []*swarm.Layout
 }
 
 // groupsOf returns the encoded hosts of each named group in a goal, such as a group of canaries. Stages are left out,
@@ -215,7 +216,7 @@ func (p *Planner) changedHosts(survey *Survey) *roaring.Bitmap {
 
 // revise returns a plan with the old layout if that still holds.
 func (p *Planner) revise(old plan, survey *Survey, goal *api.Goal, updated *roaring.Bitmap) plan {
-	if old.layout == nil || old.layout.byProcessor != fleet.VariesByProcessor(goal) || !proto.Equal(goal.Hosts, old.selector) {
+	if old.layout == nil || !proto.Equal(goal.Hosts, old.selector) {
 		old, updated = plan{selected: roaring.New()}, roaring.Flip(roaring.New(), 0, uint64(len(survey.hosts)))
 	}
 	next := plan{selector: goal.Hosts, selected: roaring.AndNot(old.selected, updated), layout: old.layout}
@@ -230,12 +231,12 @@ func (p *Planner) revise(old plan, survey *Survey, goal *api.Goal, updated *roar
 		slices.Equal(survey.stores, p.last.stores) && maps.Equal(survey.regions, p.last.regions) {
 		return next
 	}
-	next.layout = survey.layOut(goal, next.placed, survey.regions)
+	next.layout = swarm.NewLayout(goal.Service, swarm.SeenFrom(survey.regions, survey.nodes(next.placed)), survey.stores)
 	next.groupLayouts = nil
 	for _, name := range slices.Sorted(maps.Keys(next.groups)) {
 		if hosts, err := fleet.DecodeHosts([]byte(next.groups[name])); err == nil && hosts.Intersects(next.placed) {
 			hosts.And(next.placed)
-			next.groupLayouts = append(next.groupLayouts, survey.layOut(goal, hosts, nil))
+			next.groupLayouts = append(next.groupLayouts, swarm.NewLayout(goal.Service, survey.nodes(hosts), survey.stores))
 		}
 	}
 	return next

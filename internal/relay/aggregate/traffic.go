@@ -23,28 +23,20 @@ type hostScore struct {
 
 func comparedCandidates(goal *api.Goal) (rollouts []string) {
 	for _, a := range goal.Assignments {
-		judged := goal.Traffic != nil && fleet.HasCandidate(goal, a) && !isHeld(a)
-		if judged && !slices.Contains(rollouts, a.Release.Rollout) {
+		if goal.Traffic != nil && fleet.HasCandidate(goal, a) && !slices.Contains(rollouts, a.Release.Rollout) {
 			rollouts = append(rollouts, a.Release.Rollout)
 		}
 	}
 	return rollouts
 }
 
-// isHeld reports whether a pin keeps these hosts on the release of some rollout.
-func isHeld(a *api.Assignment) bool { return fleet.IsPinGroup(a.Group) && a.Release.GetSequence() != 0 }
-
-func isApart(a *api.Assignment) bool {
-	return fleet.IsCanaryGroup(a.Group) || fleet.IsPinGroup(a.Group)
-}
-
-// isControl reports whether a candidate is compared with a release. It is with the stable one of its stage. A canary run or a pin is also
+// isControl reports whether a candidate is compared with a release. It is with the stable one of its stage. A canary run is also
 // compared with whatever is being rolled out, because on a busy train that may leave no host on the stable release.
 func isControl(goal *api.Goal, candidate, release string) bool {
-	i := slices.IndexFunc(goal.Assignments, func(a *api.Assignment) bool { return a.Release.GetRollout() == candidate && !isHeld(a) })
+	i := slices.IndexFunc(goal.Assignments, func(a *api.Assignment) bool { return a.Release.GetRollout() == candidate })
 	stable, _ := fleet.Good(goal, goal.Assignments[i])
-	rollsOut := func(a *api.Assignment) bool { return !isApart(a) && a.Release.GetId() == release }
-	return release == stable.GetId() || isApart(goal.Assignments[i]) && slices.ContainsFunc(goal.Assignments, rollsOut)
+	rollsOut := func(a *api.Assignment) bool { return !fleet.IsCanaryGroup(a.Group) && a.Release.GetId() == release }
+	return release == stable.GetId() || fleet.IsCanaryGroup(goal.Assignments[i].Group) && slices.ContainsFunc(goal.Assignments, rollsOut)
 }
 
 func (r *Relay) takeTraffic(now time.Duration, h *Host, reports []*api.HostTraffic) error {
@@ -104,7 +96,7 @@ func (r *Relay) sumTraffic() (sums []*api.TrafficSum) {
 	if !slices.ContainsFunc(r.services, func(s *service) bool { return len(s.candidates) > 0 }) {
 		return nil
 	}
-	type place struct{ candidate, region, processor string }
+	type place struct{ candidate, region string }
 	byPlace := map[place]*api.TrafficSum{}
 	for h := range r.eachHost {
 		for _, p := range h.parts {
@@ -112,14 +104,9 @@ func (r *Relay) sumTraffic() (sums []*api.TrafficSum) {
 				if p.reported == nil || !slices.Contains(p.service.candidates, s.candidate) {
 					continue
 				}
-				at := place{candidate: s.candidate, region: h.node.Region}
-				if fleet.VariesByProcessor(p.service.goal) {
-					at.processor = h.node.Processor
-				}
+				at := place{s.candidate, h.node.Region}
 				if byPlace[at] == nil {
-					byPlace[at] = &api.TrafficSum{
-						Rollout: at.candidate, Region: at.region, Processor: at.processor, Candidate: traffic.NewArm(), Control: traffic.NewArm(),
-					}
+					byPlace[at] = &api.TrafficSum{Rollout: at.candidate, Region: at.region, Candidate: traffic.NewArm(), Control: traffic.NewArm()}
 					sums = append(sums, byPlace[at])
 				}
 				if s.serves == s.candidate {

@@ -6,17 +6,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/fleet/statuspack"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -42,8 +43,8 @@ type Board struct {
 }
 
 type entry struct {
-	full, brief func() *api.ServiceStatus // with and without racks
-	replaced    chan struct{}             // closed when the service has a newer status, or is deleted
+	full, brief *api.ServiceStatus // with and without racks
+	replaced    chan struct{}      // closed when the service has a newer status, or is deleted
 }
 
 var _ apiconnect.StatusHandler = (*Board)(nil)
@@ -61,41 +62,50 @@ func (b *Board) Heard() {
 }
 
 // Put records the statuses that have changed, and removes those marked deleted. They must not be modified afterwards.
-func (b *Board) Put(statuses []statuspack.Packed) { b.update(statuses, false) }
+func (b *Board) Put(statuses []*api.ServiceStatus) { b.update(statuses, false) }
 
 // Reset is Put for a new leader's first message, whose clock may be behind the previous leader's. Services that the
 // message leaves out are kept, because a new leader sends each status only once it is durable.
-func (b *Board) Reset(statuses []statuspack.Packed) { b.update(statuses, true) }
+func (b *Board) Reset(statuses []*api.ServiceStatus) { b.update(statuses, true) }
 
-func (b *Board) update(statuses []statuspack.Packed, newLeader bool) {
+func (b *Board) update(statuses []*api.ServiceStatus, newLeader bool) {
 	if len(statuses) == 0 {
 		return
 	}
+	entries := make([]*entry, len(statuses))
+	for i, s := range statuses {
+		entries[i] = &entry{full: s, brief: withoutRacks(s), replaced: make(chan struct{})}
+	}
+
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if newLeader {
 		b.ahead = -clock.Boot()
 	}
-	for _, s := range statuses {
-		b.ahead = max(b.ahead, fleet.Millis(s.Status.At.GetFleetMs())-clock.Boot())
-		b.replace(s)
+	for _, e := range entries {
+		b.ahead = max(b.ahead, fleet.Millis(e.full.At.GetFleetMs())-clock.Boot())
+		b.remove(e.full.Service)
+		if !e.full.Deleted {
+			b.services[e.full.Service] = e
+		}
 	}
+	b.names = slices.Sorted(maps.Keys(b.services))
 	b.changed.Fire()
 }
 
-func (b *Board) replace(s statuspack.Packed) {
-	name := s.Status.Service
-	place, known := slices.BinarySearch(b.names, name)
-	if known {
-		close(b.services[name].replaced)
-	} else {
-		b.names = slices.Insert(b.names, place, name)
+func (b *Board) remove(service string) {
+	if e := b.services[service]; e != nil {
+		close(e.replaced)
+		delete(b.services, service)
 	}
-	b.services[name] = &entry{full: sync.OnceValue(s.Whole), brief: sync.OnceValue(s.Brief), replaced: make(chan struct{})}
-	if s.Status.Deleted {
-		delete(b.services, name)
-		b.names = slices.Delete(b.names, place, place+1)
+}
+
+func withoutRacks(s *api.ServiceStatus) *api.ServiceStatus {
+	brief := proto.CloneOf(s)
+	for _, region := range brief.Regions {
+		region.Racks = nil
 	}
+	return brief
 }
 
 // GetStatus answers at once, however old the board is, and says how old.
@@ -125,23 +135,6 @@ func (b *Board) WatchStatus(
 
 // read returns an answer, and a channel that closes when it is out of date.
 func (b *Board) read(req *api.StatusRequest) (*api.StatusResponse, <-chan struct{}, error) {
-	resp := &api.StatusResponse{}
-	entries, changed, err := b.find(req, resp)
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, e := range entries { // Racks are unpacked without the lock, for which goals and permits would wait too.
-		if req.WithRacks {
-			resp.Services = append(resp.Services, e.full())
-		} else {
-			resp.Services = append(resp.Services, e.brief())
-		}
-	}
-	return resp, changed, nil
-}
-
-// find returns the entries that a request asks for, and sets the times of its answer.
-func (b *Board) find(req *api.StatusRequest, resp *api.StatusResponse) ([]*entry, <-chan struct{}, error) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	if b.heardAt == 0 {
@@ -159,10 +152,13 @@ func (b *Board) find(req *api.StatusRequest, resp *api.StatusResponse) ([]*entry
 		names, changed = []string{req.Service}, e.replaced
 	}
 	now := clock.Boot()
-	resp.AgeMs, resp.FleetMs = (now - b.heardAt).Milliseconds(), (now + b.ahead).Milliseconds()
-	entries := make([]*entry, len(names))
-	for i, name := range names {
-		entries[i] = b.services[name]
+	resp := &api.StatusResponse{AgeMs: (now - b.heardAt).Milliseconds(), FleetMs: (now + b.ahead).Milliseconds()}
+	for _, name := range names {
+		if e := b.services[name]; req.WithRacks {
+			resp.Services = append(resp.Services, e.full)
+		} else {
+			resp.Services = append(resp.Services, e.brief)
+		}
 	}
-	return entries, changed, nil
+	return resp, changed, nil
 }

@@ -34,8 +34,8 @@ func CheckNamespaces(ctx context.Context) error {
 
 // mount runs in the reaper, which is the first process of the new namespaces.
 func (n *Namespaces) mount() error {
-	if err := keepMountsFromMachine(); err != nil {
-		return err
+	if err := syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_SLAVE, ""); err != nil {
+		return fmt.Errorf("keeping the sandbox's mounts from the machine: %w", err)
 	}
 	if err := syscall.Mount("proc", "/proc", "proc", syscall.MS_NOSUID|syscall.MS_NODEV|syscall.MS_NOEXEC, ""); err != nil {
 		return fmt.Errorf("mounting /proc: %w", err)
@@ -60,13 +60,6 @@ func (n *Namespaces) mount() error {
 	return nil
 }
 
-func keepMountsFromMachine() error {
-	if err := syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_SLAVE, ""); err != nil {
-		return fmt.Errorf("keeping the sandbox's mounts from the machine: %w", err)
-	}
-	return nil
-}
-
 func (m Mount) apply() error {
 	if m.Create {
 		if err := os.MkdirAll(m.Target, 0o755); err != nil {
@@ -79,5 +72,5 @@ func (m Mount) apply() error {
 	if m.Source == "" {
 		return syscall.Mount("tmpfs", m.Target, "tmpfs", syscall.MS_NOSUID|syscall.MS_NODEV, "mode=1777")
 	}
-	return syscall.Mount(m.Source, m.Target, "", syscall.MS_BIND|syscall.MS_REC, "")
+	return syscall.Mount(m.Source, m.Target, "", syscall.MS_BIND, "")
 }

@@ -1,16 +1,18 @@
 package sandbox
 
 import (
+	"bytes"
 	"encoding/gob"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"runtime"
+	"strconv"
 	"syscall"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -151,10 +153,14 @@ func killDescendants() {
 }
 
 func children() (pids []int) {
-	all, _ := procfs.AllProcs()
-	for _, p := range all {
-		if stat, _ := p.Stat(); stat.PPID == os.Getpid() {
-			pids = append(pids, p.PID)
+	files, _ := filepath.Glob("/proc/[0-9]*/stat")
+	for _, file := range files {
+		stat, _ := os.ReadFile(file)
+		// The state and the parent follow the name, which is in brackets and may hold anything.
+		fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+		if len(fields) > 1 && string(fields[1]) == strconv.Itoa(os.Getpid()) {
+			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(file)))
+			pids = append(pids, pid)
 		}
 	}
 	return pids

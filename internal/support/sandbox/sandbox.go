@@ -32,8 +32,6 @@ type Command struct {
 	Namespaces *Namespaces
 	// Files, if set, limits which files the command can open. That needs no root. See CheckLandlock.
 	Files *Files
-	// Within, if set, is the method Do of the View that the command sees.
-	Within func(task func() error) error
 }
 
 // An ExitError says that the command ran and did not exit with 0.
@@ -80,11 +78,7 @@ func (c Command) Run(ctx context.Context, stdin io.Reader, stdout, stderr io.Wri
 	}
 	reaper.Cancel = func() error { return syscall.Shutdown(pair[0], syscall.SHUT_WR) }
 	reaper.WaitDelay = stopWait
-	if c.Within != nil {
-		err = c.Within(reaper.Start)
-	} else {
-		err = reaper.Start()
-	}
+	err = reaper.Start()
 	theirs.Close()
 	if err != nil {
 		return fmt.Errorf("starting the sandbox: %w", err)

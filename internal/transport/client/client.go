@@ -48,9 +48,6 @@ const (
 
 var readLimit = connect.WithReadMaxBytes(fleet.MaxLeaderLinkBytes)
 
-// ordersWithoutKey are the orders that need no key, because repeating one changes nothing.
-var ordersWithoutKey = []string{apiconnect.MembershipLeaveProcedure, apiconnect.ControlRegisterBuildProcedure}
-
 // A Client has every call of the API, and is safe for concurrent use. It fills in an order's key if that is empty, so
 // sending the same message again is a retry and not a new order. Its errors are *connect.Error.
 type Client struct {
@@ -149,7 +146,7 @@ func (f *failure) callError(fateUnknown bool) error {
 
 func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		isOrder := ensureKey(request.Any().(proto.Message)) || slices.Contains(ordersWithoutKey, request.Spec().Procedure)
+		isOrder := ensureKey(request.Any().(proto.Message))
 		began, fateUnknown := time.Now(), false
 		best := &failure{code: connect.CodeUnavailable, err: errors.New("the member list names no controller")}
 		for round := 0; ; round++ {
@@ -253,7 +250,7 @@ func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyReq
 	return nil, f
 }
 
-// ensureKey gives an order an idempotency key if it has none, and reports whether the message has a key.
+// ensureKey gives an order an idempotency key if it has none, and reports whether the message is an order.
 func ensureKey(message proto.Message) bool {
 	m := message.ProtoReflect()
 	key := m.Descriptor().Fields().ByName("key")

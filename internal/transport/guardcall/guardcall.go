@@ -112,48 +112,6 @@ func (client *Client) Call(ctx context.Context, call *api.GuardCall) (*api.Guard
 	return f.Wait(ctx)
 }
 
-// RoundTrip returns how long the last keep-alive took, or how long one has been unanswered if that is longer. With no connection it is MaxSilence.
-func (client *Client) RoundTrip() time.Duration {
-	if client == nil {
-		return MaxSilence
-	}
-	s := client.session.Load()
-	if s == nil {
-		return MaxSilence
-	}
-	return s.echoes.roundTrip()
-}
-
-// echoes times the frames without an id, which the server answers at once and in order.
-type echoes struct {
-	mu         sync.Mutex
-	unanswered []time.Time
-	last       time.Duration
-}
-
-func (e *echoes) sent() {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.unanswered = append(e.unanswered, time.Now())
-}
-
-func (e *echoes) answered() {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if len(e.unanswered) > 0 {
-		e.last, e.unanswered = time.Since(e.unanswered[0]), e.unanswered[1:]
-	}
-}
-
-func (e *echoes) roundTrip() time.Duration {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if len(e.unanswered) > 0 {
-		return max(e.last, time.Since(e.unanswered[0]))
-	}
-	return e.last
-}
-
 // A PendingCall is a call that awaits its reply.
 type PendingCall struct {
 	session *session
@@ -183,7 +141,6 @@ type session struct {
 	end     context.CancelFunc
 	conn    Conn
 	gossip  gossip
-	echoes  echoes
 	lastID  atomic.Uint64
 	queue   chan *PendingCall
 	pending sync.Map // by id, until the reply arrives; the server answers every call, even when it is busy
@@ -208,9 +165,7 @@ func (s *session) run() {
 		}
 		watchdog.Reset(MaxSilence)
 		s.gossip.receive(reply.MemberListVersion, reply.MemberList)
-		if reply.Id == 0 {
-			s.echoes.answered()
-		} else if f, ok := s.pending.LoadAndDelete(reply.Id); ok {
+		if f, ok := s.pending.LoadAndDelete(reply.Id); ok {
 			f.(*PendingCall).reply <- reply
 		}
 	}
@@ -237,15 +192,11 @@ func (s *session) write() {
 func (s *session) send(id uint64, call *api.GuardCall) error {
 	body := call.Raft
 	for ; len(body) > PartBytes; body = body[PartBytes:] {
-		s.echoes.sent()
 		if err := s.conn.Send(&api.GuardCall{Raft: body[:PartBytes]}); err != nil {
 			return err
 		}
 	}
-	if id == 0 {
-		s.echoes.sent()
-	}
-	frame := &api.GuardCall{Id: id, Raft: body, Probe: call.Probe, Mark: call.Mark, Nonce: call.Nonce, Successor: call.Successor, TimeWrite: call.TimeWrite}
+	frame := &api.GuardCall{Id: id, Raft: body, Probe: call.Probe, Mark: call.Mark, Nonce: call.Nonce, Abstain: call.Abstain}
 	frame.MemberListVersion, frame.MemberList = s.gossip.outgoing()
 	return s.conn.Send(frame)
 }

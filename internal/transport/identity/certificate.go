@@ -25,14 +25,11 @@ const (
 	sessionField   = "session"
 	keySerialField = "key"
 	labelsField    = "labelled"
-	unmergedField  = "unmerged"
 )
 
 func describe(n *api.Node) *url.URL {
 	query := url.Values{}
-	for key, value := range map[string]string{
-		"name": n.Name, "region": n.Region, "rack": n.Rack, "address": n.Address, fleet.ProcessorLabel: n.Processor,
-	} {
+	for key, value := range map[string]string{"name": n.Name, "region": n.Region, "rack": n.Rack, "address": n.Address} {
 		if value != "" {
 			query.Set(key, value)
 		}
@@ -54,9 +51,6 @@ func describe(n *api.Node) *url.URL {
 		for service, role := range n.Scope.Services {
 			query.Set(scopePrefix+service, fleet.RoleName(role))
 		}
-	}
-	for _, service := range n.Unmerged {
-		query.Add(unmergedField, service)
 	}
 	if n.Session != nil {
 		query.Set(sessionField, strconv.FormatUint(uint64(n.Session.SignOuts), 10))
@@ -81,10 +75,8 @@ func PeerOf(cert *x509.Certificate) (*api.Node, error) {
 		Region:    query.Get("region"),
 		Rack:      query.Get("rack"),
 		Address:   query.Get("address"),
-		Processor: query.Get(fleet.ProcessorLabel),
 		PublicKey: key,
 		Scope:     scopeOf(query),
-		Unmerged:  query[unmergedField],
 		Session:   sessionOf(cert),
 	}
 	if query.Has("number") {

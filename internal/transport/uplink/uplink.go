@@ -126,8 +126,6 @@ type link struct {
 	hangUp     context.CancelCauseFunc
 	received   bool
 	sending    sync.Mutex
-	// catalogueHosts are those of the last catalogue.
-	catalogueHosts map[string]*api.Selector
 	// nextHeartbeat is nil while heartbeats are empty.
 	nextHeartbeat atomic.Pointer[func() *api.ToLeader]
 }
@@ -148,7 +146,7 @@ func (l *link) run(ctx context.Context, handle Handler) (err error) {
 		l.conn.Close()
 	})
 	greeting := l.greeting()
-	greeting.MemberList, greeting.KeepsCatalogueHosts = l.cfg.offered.Load(), true
+	greeting.MemberList = l.cfg.offered.Load()
 	if err := l.send(&api.ToLeader{Greeting: greeting}); err != nil {
 		return err
 	}
@@ -229,11 +227,6 @@ func (l *link) receive() (*api.FromLeader, error) {
 		return nil, fmt.Errorf("listening to %s: %w", l.controller.Name, err)
 	}
 	l.received = true
-	if m.Catalogue != nil && m.CatalogueHasSameHosts {
-		m.Catalogue.Hosts = l.catalogueHosts
-	} else if m.Catalogue != nil {
-		l.catalogueHosts = m.Catalogue.Hosts
-	}
 	if m.MemberList != nil {
 		// A full disk must not cut the node off from its leader.
 		if err := l.cfg.Identity.AdoptMemberList(m.MemberList); err != nil {

@@ -124,7 +124,6 @@ func CgroupV2Of(pid int) string {
 	return ""
 }
 
-// findCgroup skips any line that it does not understand. procfs would refuse the whole table for one mount with a space in its options.
 func findCgroup(h hierarchy, memberships, mounts string) string {
 	names := func(list string) bool { return slices.Contains(strings.Split(list, ","), string(h)) }
 	own := ""

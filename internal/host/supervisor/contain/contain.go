@@ -1,5 +1,5 @@
 // Package contain keeps track of every process that a program starts, so that the supervisor can tell which program a
-// process belongs to, and can stop them all.
+// process belongs to, and can stop them all. It also gives the program a read-only view of its build.
 //
 // Each program runs in a Container, which knows its processes in two ways. One is a cgroup, where the host has one to
 // give. The other is by descent, under a subreaper: that needs no privileges, and also follows the processes that a

@@ -61,9 +61,3 @@ func TestTheOwnCgroupIsFoundInEachLayout(t *testing.T) {
 		}
 	}
 }
-
-func BenchmarkMarkOf(b *testing.B) {
-	for b.Loop() {
-		markOf(1)
-	}
-}

@@ -1,6 +1,7 @@
 package contain
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -11,10 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-
-	"github.com/prometheus/procfs"
-
-	"github.com/fleetwave/fleetwave/internal/support/proc"
 )
 
 // A process is identified by its number and its start time, because numbers are used again.
@@ -49,13 +46,20 @@ func completely(list func() []int) (pids []int, complete bool) {
 }
 
 func statusOf(pid int) status {
-	stat := noteLack(proc.Of(pid, procfs.Proc.Stat))
-	if stat.State == "" {
+	// These are the positions after the name, which may hold any characters.
+	const state, parent, group, threads, started = 0, 1, 2, 17, 19
+	text := noteLack(os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)))
+	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
+	if len(fields) <= started {
 		return status{}
 	}
+	s := status{process: process{pid, fields[started]}}
+	s.parent, _ = strconv.Atoi(fields[parent])
+	s.group, _ = strconv.Atoi(fields[group])
 	// A process is shown as a zombie as soon as its first thread has ended, though others may still run.
-	alive := !strings.ContainsAny(stat.State, "ZX") || stat.NumThreads > 1
-	return status{process: process{pid, fmt.Sprint(stat.Starttime)}, parent: stat.PPID, group: stat.PGRP, alive: alive}
+	threadCount, _ := strconv.Atoi(fields[threads])
+	s.alive = !strings.ContainsAny(fields[state], "ZX") || threadCount > 1
+	return s
 }
 
 // withDescendants returns the living processes among the roots and their descendants, parents first.

@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
@@ -33,12 +32,11 @@ func (m mark) putOn(pid int) {
 }
 
 // markOf reads /proc, because prlimit(2) needs a capability to look at another user's process.
-// markOf is asked of every process of the host while a dead supervisor's clients wait. procfs would match each line with a regular expression.
-func markOf(pid int) mark {
-	_, limits, _ := strings.Cut(string(noteLack(os.ReadFile(fmt.Sprintf("/proc/%d/limits", pid)))), "Max file locks")
-	soft, _, _ := strings.Cut(strings.TrimSpace(limits), " ")
-	locks, _ := strconv.ParseUint(soft, 10, 64) // "unlimited" gives zero.
-	return mark(locks)
+func markOf(pid int) (m mark) {
+	limits := noteLack(os.ReadFile(fmt.Sprintf("/proc/%d/limits", pid)))
+	_, values, _ := strings.Cut(string(limits), "Max file locks")
+	_, _ = fmt.Sscan(values, &m)
+	return m
 }
 
 // Subreaper returns a runtime whose containers hold every descendant of their first process, as well as whatever is in
@@ -70,8 +68,7 @@ type subreaper struct {
 
 	// mu is held while a child is started, so that it is never taken for an orphan.
 	mu     sync.Mutex
-	trees  []*tree   // the containers that have not been stopped
-	apart  []process // the children that StartApart has started
+	trees  []*tree // the containers that have not been stopped
 	serial uint64
 }
 
@@ -108,21 +105,6 @@ func (r *subreaper) Start(cmd *exec.Cmd) (_ Container, err error) {
 	return t, nil
 }
 
-// StartApart starts a child of a Subreaper's process that belongs to no container. The caller waits for it.
-func StartApart(runtime Runtime, cmd *exec.Cmd) error {
-	r, reaps := runtime.(*subreaper)
-	if !reaps {
-		return cmd.Start()
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	r.apart = append(stillAlive(r.apart), statusOf(cmd.Process.Pid).process)
-	return nil
-}
-
 func (r *subreaper) unusedMark() mark {
 	for {
 		r.serial = (r.serial + 1) % (1 << serialBits)
@@ -141,7 +123,6 @@ func (r *subreaper) reapOrphans() (living []status) {
 			s := statusOf(pid)
 			switch {
 			case slices.ContainsFunc(r.trees, func(t *tree) bool { return t.first == s.process }):
-			case slices.Contains(r.apart, s.process):
 			case s.alive:
 				living = append(living, s)
 			default:

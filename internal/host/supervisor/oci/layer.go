@@ -52,13 +52,13 @@ type layer struct {
 
 // Open returns how the image in a build's folder is run, and a mount namespace that has its attribute layer. The image's ids
 // are raised by firstID. The layer is not in the program's cgroup, so an image whose layer would take over maxBytes is refused.
-// The caller must close the namespace. Files is where this process can read that folder.
-func (l *Layers) Open(build, files string, firstID uint32, maxBytes int64) (image.Config, *os.File, error) {
+// The caller must close the namespace.
+func (l *Layers) Open(build string, firstID uint32, maxBytes int64) (image.Config, *os.File, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	i := slices.IndexFunc(l.kept, func(k layer) bool { return k.build == build && k.firstID == firstID && k.maxBytes <= maxBytes })
 	if i < 0 {
-		made, err := makeLayer(files, firstID, maxBytes)
+		made, err := makeLayer(build, firstID, maxBytes)
 		go debug.FreeOSMemory() // An idle supervisor would keep the memory of the description for minutes.
 		if err != nil {
 			return image.Config{}, nil, err
@@ -67,7 +67,7 @@ func (l *Layers) Open(build, files string, firstID uint32, maxBytes int64) (imag
 			l.kept[0].namespace.Close()
 			l.kept = l.kept[1:]
 		}
-		i, made.build = len(l.kept), build
+		i = len(l.kept)
 		l.kept = append(l.kept, made)
 	}
 	fd, err := unix.FcntlInt(l.kept[i].namespace.Fd(), unix.F_DUPFD_CLOEXEC, 0)

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/image"
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/mountview"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 )
 
 // A Mount is a path of the host that appears at the same place in a container.
@@ -68,7 +68,7 @@ func (c Container) prepareMounts(root string) ([]specs.Mount, error) {
 
 // bindAt mounts the host's path at a new name.
 func (m Mount) bindAt(name string) (isFolder bool, err error) {
-	file, err := mountview.OpenTrusted(m.Path)
+	file, err := contain.OpenTrusted(m.Path)
 	if err != nil {
 		return false, err
 	}

@@ -51,16 +51,13 @@ type Command struct {
 }
 
 // Start replaces this process with runc, which runs the command as the container's root and first process. The namespace is one
-// from Layers.Open, and mountBuild is called in a copy of it. It returns only if it fails.
-func (c Container) Start(namespace int, mountBuild func() error, command Command) error {
+// from Layers.Open. It returns only if it fails.
+func (c Container) Start(namespace int, command Command) error {
 	if err := enter(namespace); err != nil {
 		return err
 	}
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		return fmt.Errorf("making a mount namespace: %w", err)
-	}
-	if err := mountBuild(); err != nil {
-		return err
 	}
 	if err := c.makeBundle(command); err != nil {
 		return err

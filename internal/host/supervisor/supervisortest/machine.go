@@ -5,13 +5,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
-
-	"github.com/prometheus/procfs"
-
-	"github.com/fleetwave/fleetwave/internal/support/proc"
 )
 
 // Port returns a port that is free on every address, and that no other test will be given until this one ends.
@@ -52,12 +49,14 @@ func Alive(pid int) bool { return startTime(pid) != "" }
 
 // startTime returns when the living process or thread with a number started, or "" if there is none.
 func startTime(pid int) string {
-	stat, err := proc.Of(pid, procfs.Proc.Stat)
+	const position = 19 // after the name, which may hold any characters
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := strings.Fields(string(stat)[strings.LastIndexByte(string(stat), ')')+1:])
 	// A zombie is shown as X while it is being reaped.
-	if err != nil || stat.State == "Z" || stat.State == "X" {
+	if len(fields) <= position || fields[0] == "Z" || fields[0] == "X" {
 		return ""
 	}
-	return fmt.Sprint(stat.Starttime)
+	return fields[position]
 }
 
 // Processes tells those that a test has seen from later ones with the same numbers. A busy machine uses each number again within

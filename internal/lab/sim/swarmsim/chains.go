@@ -3,23 +3,21 @@ package swarmsim
 import (
 	"cmp"
 	"time"
-
-	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 )
 
 // This file follows package cache in what a machine keeps of a build: its files, or a link, which is only the pieces that came.
 
-// A base with this many links in its chain is assembled on a store's disk.
-const storeLinks = 1
+// A base with this many links in its chain is assembled on disk.
+const storeLinks, hostLinks = 1, 4
 
 func (m *Machine) isStore() bool { return m.uplink == nil }
 
-func (m *Machine) maxLinks(c *copyOf) int {
+func (m *Machine) maxLinks() int {
 	switch {
 	case m.isStore():
 		return storeLinks
 	case m.fleet.spec.HostMemoryMB > 0:
-		return cache.HostLinks(c.Bytes(), m.cores.Cores, true)
+		return hostLinks
 	}
 	return 0
 }
@@ -42,28 +40,23 @@ func (c *copyOf) reading() Cost {
 // chooseForm makes a copy that is about to get its first piece a link, if that saves half the writing. A host must also have
 // the memory to assemble it.
 func (m *Machine) chooseForm(c, base *copyOf) {
-	c.begun, c.inMemory = true, m.hasMemoryFor(c)
-	if base == nil || m.maxLinks(c) == 0 || c.DeltaBytes == nil {
+	c.begun = true
+	if base == nil || m.maxLinks() == 0 || c.DeltaBytes == nil {
 		return
 	}
 	m.prepareAsBase(base)
-	var deltaBytes int64
+	var deltaBytes, memory int64
 	for piece := range c.Pieces {
 		deltaBytes += int64(c.DeltaBytes(base.ID, piece))
 	}
-	if base.links() <= m.maxLinks(c) && 2*deltaBytes <= c.Bytes() && (m.isStore() || c.inMemory) {
-		c.restsOn = base
-	}
-}
-
-func (m *Machine) hasMemoryFor(c *copyOf) bool {
-	used := c.Bytes()
 	for _, other := range m.copies {
-		if other.inMemory {
-			used += other.Bytes()
+		if other.inMemory || other == c {
+			memory += other.Bytes()
 		}
 	}
-	return !m.isStore() && m.fleet.spec.HostMemoryMB > 0 && used <= m.fleet.spec.HostMemoryBytes()
+	if base.links() <= m.maxLinks() && 2*deltaBytes <= c.Bytes() && (m.isStore() || memory <= m.fleet.spec.HostMemoryBytes()) {
+		c.restsOn, c.inMemory = base, !m.isStore()
+	}
 }
 
 // Accept queues the work on pieces that have arrived in so many bytes, and returns how long it is until they are stored. They
@@ -84,14 +77,13 @@ func (m *Machine) accept(b *Build, base string, pieces, bytes int) (took, work t
 	if bytes < plain {
 		cost, c.deltasAgainst = b.effort(base).Decoding+2*m.copies[base].reading(), cmp.Or(base, c.deltasAgainst)
 	}
-	if c.inMemory {
-		cost += Mapping
-	}
-	toDisk := plain
+	toFile, toDisk := plain, plain
 	if c.restsOn != nil {
-		toDisk = bytes
+		if toDisk = bytes; !c.inMemory {
+			toFile = bytes
+		}
 	}
-	writing := Writing.Of(int64(toDisk))
+	writing := Writing.Of(int64(toFile))
 	work = cost.Of(int64(plain)) + writing
 	return max(m.Compute(work), c.file.Run(m.clock.now, writing), m.write(toDisk)), work
 }
@@ -107,7 +99,7 @@ func (m *Machine) ExpectBases(ids []string) {
 
 // prepareAsBase assembles a build on disk if its chain is long, a piece at a time, so that other work gets its turn.
 func (m *Machine) prepareAsBase(c *copyOf) {
-	if c.preparing || c.links() < m.maxLinks(c) && !m.isStore() {
+	if c.preparing || c.links() < m.maxLinks() && !m.isStore() {
 		return
 	}
 	c.preparing = true
@@ -124,27 +116,5 @@ func (m *Machine) prepareAsBase(c *copyOf) {
 	assemble(0)
 }
 
-// InMemory reports whether a host has frozen a build in memory.
+// InMemory reports whether a host has assembled a build in memory.
 func (m *Machine) InMemory(id string) bool { return m.copies[id] != nil && m.copies[id].inMemory }
-
-// LoseMemory leaves a host with only what its disk has of the builds that were in memory.
-func (m *Machine) LoseMemory() {
-	for _, c := range m.copies {
-		c.needsReplay = c.inMemory
-	}
-}
-
-// Replay queues the work of assembling a build in memory again, link by link, and returns how long it is until that is done. It
-// returns zero if the build is still there.
-func (m *Machine) Replay(id string) time.Duration {
-	c := m.copies[id]
-	if c == nil || !c.needsReplay {
-		return 0
-	}
-	c.needsReplay = false
-	cost := Hashing + Mapping
-	for link := c; link.restsOn != nil; link = link.restsOn {
-		cost += link.effort(link.restsOn.ID).Decoding + Mapping
-	}
-	return m.Compute(cost.Of(c.Bytes()))
-}

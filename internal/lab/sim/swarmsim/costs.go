@@ -12,10 +12,8 @@ func (c Cost) Of(bytes int64) time.Duration { return time.Duration(float64(c) * 
 
 // The costs of the product's code. journal/simulator.md says how each was measured.
 const (
-	// Hashing includes reading from the page cache, and takes 16 chunks at a time.
-	Hashing Cost = 0.7
-	// Mapping takes the place of Writing for what a host puts in huge pages. All its cores can do that at once.
-	Mapping Cost = 0.27
+	// Hashing includes reading from the page cache.
+	Hashing Cost = 1.5
 	// Verifying compares the checksums of a build that has been hashed before.
 	Verifying Cost = 0.4
 	// Indexing makes a build usable as a base for the encoder.

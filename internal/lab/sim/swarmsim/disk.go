@@ -119,9 +119,3 @@ func (m *Machine) Transmit(bytes int) time.Duration {
 	_, left := m.link.out.carry(m.clock.now, bytes)
 	return left
 }
-
-// Take is Transmit for bytes that come to the machine.
-func (m *Machine) Take(bytes int) time.Duration {
-	_, left := m.link.in.carry(m.clock.now, bytes)
-	return left
-}

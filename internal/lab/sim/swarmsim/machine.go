@@ -59,8 +59,6 @@ type copyOf struct {
 	// restsOn is the base of a link, or nil. A host has the files of a link in memory.
 	restsOn  *copyOf
 	inMemory bool
-	// needsReplay says that a power loss has taken it from memory.
-	needsReplay bool
 	// begun is set once the copy's form has been chosen, and preparing once it is being made fit to be a base.
 	begun, preparing bool
 }

@@ -30,7 +30,6 @@ function commitState(c, rollout, barred, stage, suspect) {
   if (c.shipped) return stage ? ['busy', `As far as ${stage}`] : ['good', 'Shipped'];
   if (barred && !c.canary) return ['bad', 'Barred'];
   if (c.failedOn.length) return ['bad', 'Build failed'];
-  if (c.awaited) return c.awaited.reason === 'REASON_NOT_LIVE' ? ['idle', `Waits for ${c.awaited.earlierService}`] : ['warn', `Held in ${c.awaited.earlierService}`];
   if (rollout && +c.seq <= +rollout.toSeq) return rollout.ending ? ['warn', 'Held'] : ['busy', 'Rolling out'];
   if (c.canary?.result === 'RESULT_FAILED') return ['warn', 'Failed on canaries'];
   if (c.canary && !c.canary.ended) return ['busy', 'On canaries'];
@@ -39,7 +38,6 @@ function commitState(c, rollout, barred, stage, suspect) {
 
 function remark(c) {
   if (c.revertedBy) return ['Reverted by ', commitLink(c.revertedBy), c.culpritBecause && `: ${c.culpritBecause}`];
-  if (c.holdOrder?.inherited) return `Held in ${c.holdOrder.by}, which this service comes after`;
   if (c.hold?.needs.length && !c.culpritBecause) return ['Waits for ', commitLink(c.hold.needs[0])];
   return sentence(c.holdOrder?.reason || c.revert?.refusal || c.culpritBecause || c.buildFailure || c.firstFailure);
 }

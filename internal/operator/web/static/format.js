@@ -43,14 +43,3 @@ export function elapsed(from, to) {
   const byFleet = to.fleetMs - from.fleetMs, mayHaveStood = from.clockRun !== to.clockRun || byFleet === 0;
   return Math.max(0, byFleet, mayHaveStood ? to.wallUnixMs - from.wallUnixMs : 0);
 }
-
-// parseSelector returns the labels of a selector such as "region=us-east,eu-west rack!=r7". A bare word is a host's name.
-export function parseSelector(text) {
-  const labels = {};
-  for (const word of text.replace(/\s*(!=|[=,])\s*/g, '$1').split(/\s+/)) {
-    const [, key = 'name', negated, values = word] = word.match(/^([^=]*?)(!?)=(.*)$/) ?? [];
-    const list = negated ? 'noneOf' : 'anyOf';
-    labels[key] = {...labels[key], [list]: [...labels[key]?.[list] ?? [], ...values.split(',')]};
-  }
-  return labels;
-}

@@ -10,16 +10,10 @@ function hostState(host, s) {
   if (host.node.retired) return ['idle', 'Has left'];
   if (!host.present) return ['idle', 'Silent'];
   if (s?.overdueFrom) return ['bad', 'Late for a rollback'];
-  if (s?.neededBy) return ['busy', `Needed by ${s.neededBy}`];
-  if (s?.stopping) return ['busy', 'Stopping'];
-  if (s?.drained) return ['idle', 'Drained'];
   if (!s?.goalBuild) return ['idle', 'Nothing to run'];
   if (s.healthy && s.servingBuild === s.goalBuild) return ['good', 'Healthy'];
   return s.trouble ? ['bad', 'In trouble'] : ['busy', 'On its way'];
 }
-
-const ordersAbout = ({drain, excludedBecause}) =>
-  drain ? `drain ordered by ${drain.by}: ${drain.reason}` : excludedBecause && `excluded: ${excludedBecause}`;
 
 const failures = s => s?.failures >= maxFailuresReported ? `${s.failures}+` : s?.failures ?? 0;
 
@@ -27,7 +21,7 @@ const failures = s => s?.failures >= maxFailuresReported ? `${s.failures}+` : s?
 export function troubledCard({service}, {failed, troubled}) {
   const hosts = new Map([failed, troubled].flatMap(list => list?.hosts ?? []).map(host => [host.node.name, host]));
   const rows = [...hosts.values()].map(host => [host, host.services.find(s => s.service === service)])
-    .filter(([host, s]) => !host.present || s?.trouble || s?.failures || s?.overdueFrom || s?.neededBy)
+    .filter(([host, s]) => !host.present || s?.trouble || s?.failures || s?.overdueFrom)
     .sort(([, a], [, b]) => (b?.failures ?? 0) - (a?.failures ?? 0));
   return rows.length > 0 && h('div', {id: 'failures'}, card('Restarts and failures by host',
     `${number(rows.length)} shown; ${count(failed.total, 'host')} with failures, ${number(troubled.total)} not healthy on the goal`,
@@ -42,11 +36,6 @@ export function missingCard(r) {
     table(['Host', 'Reason'], missing.slice(0, maxMissingShown).map(m => [hostLink(m.name), m.reason])));
 }
 
-export function setAsideCard(r) {
-  const rows = ['drained', 'pinned'].flatMap(why => (r.ending?.[why] ?? []).map(name => [hostLink(name), why]));
-  return rows.length > 0 && card('Out of the count', 'by an order', table(['Host', 'Reason'], rows));
-}
-
 export const hostsFound = (query, {hosts, total}) => h('section',
   h('h2', query,
     h('small', hosts.length < total ? `${number(hosts.length)} of ${count(total, 'host')}` : count(total, 'host'))),
@@ -54,4 +43,4 @@ export const hostsFound = (query, {hosts, total}) => h('section',
     hosts.flatMap(host => (host.services.length ? host.services : [null]).map(s => [
       host.node.name, `${host.node.region} / ${host.node.rack || 'no rack'}`, s?.service, badge(hostState(host, s)),
       h('code', s?.servingBuild.slice(0, 8)), h('code', s?.goalBuild.slice(0, 8)), failures(s),
-      s?.trouble || ordersAbout(host.node), s && logLink(s.service, host.node.name)]))));
+      s?.trouble || host.node.excludedBecause && `excluded: ${host.node.excludedBecause}`, s && logLink(s.service, host.node.name)]))));

@@ -2,12 +2,11 @@
 
 import {call} from './api.js';
 import {$, h, show} from './dom.js';
-import {count, parseSelector, short} from './format.js';
+import {count, short} from './format.js';
 
 const build = id => h('code', short(id));
 const steer = action => r => ({rollout: r.id, action});
 const changeNode = action => ({host}) => ({name: host, action});
-const resolve = result => ({service, run}) => ({service, rollout: run.rollout, result});
 
 const brief = release => release.build.slice(0, 8);
 
@@ -19,7 +18,7 @@ function afterUndoing({release, previous}) {
 
 const freezes = ' The service stays frozen until someone thaws it.';
 
-// Each order is about a subject, which has a service, a host or a controller. Its role is deploy unless it says otherwise. If it changes what
+// Each order is about a subject, which has a service or else a host. Its role is deploy unless it says otherwise. If it changes what
 // hosts run, its outcome completes its label. Its request names the state that the page showed, and is refused in any other.
 const orders = {
   pause: {
@@ -55,15 +54,6 @@ const orders = {
       r.ending ? freezes : ' If the rollout succeeds first, it is withdrawn, and the service is frozen.'],
     ],
   },
-  goBack: {
-    label: 'Roll back', method: 'Rollback', dangerous: true, outcome: fault => `to ${fault.goodBuild.slice(0, 8)}`,
-    request: ({service, goodRollout}) => ({service, to: goodRollout}),
-    explain: fault => [['This undoes every release after build ', build(fault.goodBuild), ', and bars their builds. All hosts go back at once.', freezes]],
-  },
-  unpin: {
-    label: 'Unpin', method: 'Unpin', request: ({service, pin}) => ({service, pin}),
-    explain: () => ['Its hosts follow the branch again. If the pin has a fix that the branch lacks, they lose it.'],
-  },
   approve: {
     label: 'Approve', method: 'Approve', request: ({service, stage, gate}) => ({service, stage: stage.name, rollout: gate.rollout}),
     outcome: ({stage, gate}) => `${gate.build === stage.stableBuild && gate.changedSettings.length ? 'new settings' : brief(gate)} for ${stage.name}`,
@@ -81,30 +71,13 @@ const orders = {
     explain: () => ['Rollouts may start again, and commits that have been waiting will ship.',
       'If a commit was rolled back, merge its fix or its revert first. Otherwise the next commit ships its fault again.'],
   },
-  markDone: {
-    label: 'Count the run as done', method: 'Resolve', request: resolve('RESULT_DONE'),
-    explain: () => ['Its build is never started again, and its commits go on to the services after this one. Check first that its work is done.'],
-  },
-  runAgain: {
-    label: 'Let it run again', method: 'Resolve', request: resolve('RESULT_TO_RETRY'), dangerous: true,
-    explain: () => ['That build, or a newer one, is started once more. The last run may have done some or all of its work.'],
-  },
   exclude: {
     label: 'Exclude', method: 'ChangeNode', role: 'ROLE_ADMIN', request: changeNode('ACTION_EXCLUDE'), outcome: ({host}) => host,
     explain: ({host}) => [`No rollout of any service counts ${host}, or waits for it, until someone includes it again. It still follows its goal.`],
   },
-  excludeUntilBack: {
-    label: 'Exclude', method: 'ChangeNode', role: 'ROLE_ADMIN', outcome: ({host}) => `${host} until back`,
-    request: ({host}) => ({hosts: {labels: parseSelector(host)}, action: 'ACTION_EXCLUDE', untilBack: true}),
-    explain: ({host}) => [`No rollout of any service counts the hosts with ${host}. Each counts again as soon as it reports and has its builds.`],
-  },
   include: {
     label: 'Include', method: 'ChangeNode', role: 'ROLE_ADMIN', request: changeNode('ACTION_INCLUDE'), outcome: ({host}) => host,
-    explain: ({host}) => [`Rollouts count ${host} again, also those that are running.`],
-  },
-  handOver: {
-    label: 'Hand over to', method: 'HandOver', role: 'ROLE_ADMIN', request: ({controller}) => ({to: controller}), outcome: ({controller}) => controller,
-    explain: ({controller}) => [`The leader makes way for ${controller}. Rollouts and orders wait for the few seconds of an election, and programs keep running.`],
+    explain: ({host}) => [`Rollouts that start from now on count ${host} again.`],
   },
   unbar: {
     label: 'Lift the bar', method: 'LiftBar', role: 'ROLE_ADMIN', request: ({service, build}) => ({service, build}),
@@ -141,7 +114,7 @@ const unattended = new Set();
 
 export function askForReason(button) {
   const order = orders[button.dataset.order], subject = JSON.parse(button.dataset.subject);
-  const name = `${order.label}${['LiftBar', 'Approve', 'Resolve'].includes(order.method) ? ' for' : ''} ${subject.service ?? subject.controller ?? subject.host}`;
+  const name = `${order.label}${order.method === 'LiftBar' || order.method === 'Approve' ? ' for' : ''} ${subject.service ?? subject.host}`;
   pending = {name, method: order.method, request: {key: crypto.randomUUID(), ...order.request(subject)}};
   show($('confirm-title'), `${name}?`);
   show($('confirm-text'), order.explain(subject).map(paragraph => h('p', paragraph)));

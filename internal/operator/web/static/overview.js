@@ -2,10 +2,8 @@
 
 import {h, badge, bar, table} from './dom.js';
 import {clock, count, number, sentence} from './format.js';
-import {orderButton} from './orders.js';
 import {commitLink, link} from './place.js';
 import {holdsUp, problemList, serviceState} from './problems.js';
-import {reportLink} from './report.js';
 import {rolloutState} from './rollouts.js';
 
 // healthBar shows whether hosts are up, whichever build they run.
@@ -28,29 +26,21 @@ function runs(s) {
     behind > 0 && h('span.quiet', ` as far as ${s.stages[behind - 1].name}`)];
 }
 
-const controllerState = c => c.fault ? ['warn', sentence(c.fault)] : c.leads ? ['good', 'Leads'] : ['idle', 'Follows'];
-
-const controllerTable = controllers => h('section.card', {id: 'controllers'}, h('h2', 'Controllers'),
-  table(['Name', 'Region', 'State', 'Order'], controllers.map(c => [
-    h('b', c.name), c.region, badge(controllerState(c)), !c.leads && !c.fault && orderButton('handOver', {controller: c.name}),
-  ])));
-
-export function overview(services, problems, controllers) {
+export function overview(services, problems) {
   const rolling = services.filter(s => s.rollout && !s.rollout.ending).length;
   return [
     attention(services, problems),
-    h('div.title', h('h1', 'All services'), h('span.about', `${count(services.length, 'service')}, ${number(rolling)} rolling out · `, reportLink())),
+    h('div.title', h('h1', 'All services'), h('span.about', `${count(services.length, 'service')}, ${number(rolling)} rolling out`)),
     h('section.card.services', table(['Service', 'State', 'Healthy hosts', 'Runs', 'Queued', 'Last rollout', 'Waiting for'],
       services.map(s => [
         h('a', {href: link({service: s.service})}, h('b', s.service)),
         [badge(serviceState(s, problems)), s.rollout?.stage && !s.rollout.ending && h('span.quiet', ` in ${s.rollout.stage}`)],
         h('div.share', healthBar(s), `${number(s.health?.healthy ?? 0)} of ${number(s.health?.hosts ?? 0)}`,
-          s.excluded && `, ${number(s.excluded.count)} excluded`, s.drained && `, ${number(s.drained.count)} drained`),
+          s.excluded && `, ${number(s.excluded.count)} excluded`),
         runs(s),
         s.queuedCommits > 0 && count(s.queuedCommits, 'commit'),
         s.rollout && h('span.quiet', `${clock(s.rollout.accepted)}, ${rolloutState(s.rollout)[1].toLowerCase()}`),
         h('span.quiet', s.waitingFor && holdsUp(problems, s.service) ? 'See above' : sentence(s.waitingFor)),
       ]))),
-    controllers.length > 0 && controllerTable(controllers),
   ];
 }

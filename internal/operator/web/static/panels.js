@@ -3,11 +3,9 @@
 import {call, readLog} from './api.js';
 import {canaryResults} from './commits.js';
 import {h, badge, bar, table} from './dom.js';
-import {bytes, clock, count, duration, number, parseSelector, sentence, short} from './format.js';
+import {bytes, clock, count, duration, number, sentence, short} from './format.js';
 import {hostsFound} from './hosts.js';
-import {pinsOfCommit} from './pins.js';
 import {commitLink, link} from './place.js';
-import {deliveryReport} from './report.js';
 import {rolloutState} from './rollouts.js';
 
 const minHashLength = 4, maxWordsAsked = 200;
@@ -16,7 +14,6 @@ const maxHosts = 100, maxCommits = 500, maxRollouts = 50, maxLogCharacters = 200
 // panelAt returns the function that reads a place's panel, if it has one, and whether to call it again and again.
 export function panelAt(place, services) {
   if (place.find) return {read: () => find(place.find, services()), follows: true};
-  if (place.report) return {read: () => deliveryReport(place)};
   if (place.logs) return {read: () => hostsWithLogs(place), follows: true};
   if (place.host) return {read: () => programLog(place), follows: true};
   if (place.commit) return {read: () => commitWithLog(place), follows: true};
@@ -26,7 +23,12 @@ export function panelAt(place, services) {
 // selectorsFor returns the ways in which a query may pick hosts. A bare word may be a host's name, a region or a rack.
 function selectorsFor(query) {
   if (!query.includes('=')) return ['name', 'region', 'rack'].map(key => ({[key]: {anyOf: query.split(/\s*,\s*/)}}));
-  return [parseSelector(query)];
+  const labels = {};
+  for (const word of query.replace(/\s*([=,])\s*/g, '$1').split(/\s+/)) {
+    const [, key = 'name', values = word] = word.match(/^([^=]*)=(.*)$/) ?? [];
+    labels[key] = {anyOf: [...labels[key]?.anyOf ?? [], ...values.split(',')]};
+  }
+  return [labels];
 }
 
 // find looks for everything at once, since a word such as "beef01" could be anything.
@@ -87,14 +89,12 @@ function commitFound(found, moreLinks) {
   const times = [[canary ? 'Queue and canaries' : 'Queue', 'queue', 'fetching'], ['Build', 'build', 'stored'], ['Transfer', 'transfer', 'staged'],
     ['Start-up', 'start', 'starting'], ['Bake', 'bake', 'healthy']]
     .map(([name, field, colour]) => ({name, colour, ms: +found[field + 'Ms']}));
-  const tones = {live: 'good', failed: 'bad', held: 'warn', withdrawn: 'warn', dropped: 'idle', reverted: 'bad', ignored: 'idle', not_reached: 'idle'};
+  const tones = {live: 'good', failed: 'bad', held: 'warn', dropped: 'idle', reverted: 'bad', ignored: 'idle', not_reached: 'idle'};
   const state = name => badge([tones[name] ?? 'busy', words(name)]);
   return h('section', h('h2', 'Commit ', h('code', short(commit.id)), state(found.stage)),
     h('p', h('b', commit.subject), h('br'), h('span.quiet', `${commit.author}, in ${service}`)),
-    h('p.lines', sentence(found.explanation), found.hostCount > 0 && !found.runsOnce && h('span.quiet',
+    h('p.lines', sentence(found.explanation), found.hostCount > 0 && h('span.quiet',
       ` (live on ${number(found.liveHosts - found.liveCanaryHosts)} of ${count(found.hostCount - found.canaryHosts, 'host')})`)),
-    found.afterMs > 0 && h('p.lines', `It has waited ${duration(+found.afterMs)} for earlier services, as part of the queue.`),
-    pinsOfCommit(found),
     found.unreturned && h('div.note.warn', `It may still be serving on ${count(found.unreturned.count, 'silent host')}: ${found.unreturned.names.join(', ')}.`),
     canary && h('p.lines', `Canary run on group ${canary.group} `, badge(canaryResults[canary.result]), ' ',
       !found.explanation.includes(canary.reason) && sentence(canary.reason)),

@@ -1,7 +1,7 @@
 // Where the reader is. All of it is in the address's query, so a link shows others the same, and survives their sign-in.
 //
 //   service, rollout   the page; with neither it is the overview, and with no rollout it is what is happening now
-//   find, logs, host, commit, from and to, report   a panel over the page: a search, the hosts' logs, one of them, a commit, two releases, or some days' figures
+//   find, logs, host, commit, from and to   a panel over the page: a search, the hosts' logs, one of them, a commit, or two releases
 
 import {h} from './dom.js';
 

@@ -13,17 +13,12 @@ export const holdsUp = (problems, service) => problems.some(p => p.holdsUp?.incl
 // withCommands sets the parts of a text that are in backquotes as code.
 const withCommands = text => text.split('`').map((part, i) => i % 2 ? h('code', part) : part);
 
-function remedy({order, stage, services, hosts, places}, statuses) {
-  if (places) return h('div.buttons', places.map(host => orderButton('excludeUntilBack', {host})));
+function remedy({order, stage, services, hosts}, statuses) {
   if (order && hosts) return h('div.buttons', hosts.map(host => orderButton(order, {host})));
   const status = order && statuses.find(s => s.service === services[0]);
   if (!status) return null;
-  if (order === 'goBack') return orderButton(order, status.agedFault?.goodRollout && {service: status.service, ...status.agedFault});
   const {service} = status, atGate = status.stages.find(s => s.name === stage);
   const gate = atGate?.waiting.find(gate => gate.needsApproval && !gate.approvedBy);
-  if (order === 'resolve') return status.singleRun && h('div.buttons', ['markDone', 'runAgain'].map(name => orderButton(name, {service, run: status.singleRun})));
-  // A problem can arrive before the status that shows it. Its order would then name no state, and end any later pause or freeze.
-  if ((order === 'resume' && !status.rollout?.pausedBy) || (order === 'thaw' && !status.frozenBecause)) return null;
   return orderButton(order, {resume: status.rollout, thaw: {service, frozenBecause: status.frozenBecause}, approve: gate && {service, stage: atGate, gate}}[order]);
 }
 
@@ -43,5 +38,5 @@ export function serviceState(s, problems) {
   if (s.rollout && !s.rollout.ending) return rolloutState(s.rollout);
   if (s.frozenBecause) return ['warn', 'Frozen'];
   if (holdsUp(own, s.service)) return ['warn', 'Held up'];
-  return s.stableBuild ? ['good', s.runsOnce ? 'Done' : 'Running'] : ['idle', 'No build'];
+  return s.stableBuild ? ['good', 'Running'] : ['idle', 'No build'];
 }

@@ -14,7 +14,6 @@ export const causes = {
   CAUSE_VERDICT: 'by its health verdict', CAUSE_OPERATOR: 'by an operator', CAUSE_DEADLINE: 'at the deadline',
   CAUSE_OVERTAKEN: 'for a newer rollout', CAUSE_ABORTED: 'on an abort', CAUSE_STALLED: 'when it had stalled',
   CAUSE_INCIDENT: 'because of an incident', CAUSE_UNCONFIRMED: 'by a bare majority of controllers, unconfirmed',
-  CAUSE_RUN_FAILED: 'when its one run failed', CAUSE_RUN_UNKNOWN: 'with its outcome unknown', CAUSE_EARLIER_SERVICE: 'with an earlier service',
 };
 
 // A rollback keeps the newest secrets, so it passes over a success that changed nothing else.

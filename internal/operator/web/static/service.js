@@ -3,13 +3,11 @@
 import {canaryResults, commitsCard, partInTrial, plotCard} from './commits.js';
 import {h, badge, bar, card, table} from './dom.js';
 import {bytes, clock, count, duration, elapsed, number, percent, sentence, short} from './format.js';
-import {missingCard, setAsideCard, troubledCard} from './hosts.js';
+import {missingCard, troubledCard} from './hosts.js';
 import {mapCard, phases, sizeOf, split} from './map.js';
 import {orderButton} from './orders.js';
-import {pinsCard} from './pins.js';
 import {commitLink, link, over} from './place.js';
 import {affecting, holdsUp, problemList, serviceState} from './problems.js';
-import {reportLink} from './report.js';
 import {causes, inEarlyBake, onlyRotates, rolloutState, succeeded, toUndo, undoable} from './rollouts.js';
 
 export function servicePage({status, problems, rollout, detail, shipped, now}) {
@@ -20,18 +18,17 @@ export function servicePage({status, problems, rollout, detail, shipped, now}) {
   const top = h('div.title', h('h1', service), badge(live ? serviceState(status, problems) : rolloutState(rollout)),
     live ? buttons(status, detail.history) : h('a.buttons', {href: link({service})}, 'Back to what is happening now'),
     h('span.about', {id: 'about'}, subject ? about(subject, live) : status.stableBuild && ['Runs build ', h('code', short(status.stableBuild))],
-      rollout && [(subject || status.stableBuild) && ' · ', h('a', {href: over({logs: 'hosts'})}, 'Logs'), ' · ', reportLink()],
-      status.after?.length > 0 && [' · comes after ', status.after.map((name, i) => [i > 0 && ', ', h('a', {href: link({service: name})}, name)])]));
+      rollout && [(subject || status.stableBuild) && ' · ', h('a', {href: over({logs: 'hosts'})}, 'Logs')]));
   const notes = h('div.notes', live && liveNotes(status, problems, now), rollout && verdict(rollout, live), missingDetail(detail));
   const story = rollout && timelineCard(rollout, detail.build, now), history = historyCard(detail.history, rollout);
   // A status names only a few of the missing hosts, whereas the history has them all.
-  const missing = rollout && [missingCard, setAsideCard].map(of => of(detail.history.find(r => r.id === rollout.id && r.ending) ?? rollout));
+  const missing = rollout && missingCard(detail.history.find(r => r.id === rollout.id && r.ending) ?? rollout);
   const commits = commitsCard(status, rollout, detail, now);
   if (!live) return [top, notes, commits, h('div.columns', h('div', story, missing), h('div', history))];
-  return [top, notes, progressCard(status), pinsCard(status), stagesCard(status, detail.history, now), commits, h('div.columns',
-    h('div', troubledCard(status, detail), !status.runsOnce && mapCard(status), plotCard(shipped, detail.commits, status.stages[0]), missing,
+  return [top, notes, progressCard(status), stagesCard(status, detail.history, now), commits, h('div.columns',
+    h('div', troubledCard(status, detail), mapCard(status), plotCard(shipped, detail.commits, status.stages[0]), missing,
       barsCard(service, detail.barred)),
-    h('div', story, variantsCard(status), canariesCard(status.canaries, now), history, bytesCard(status)))];
+    h('div', story, canariesCard(status.canaries, now), history, bytesCard(status)))];
 }
 
 function missingDetail({unread, overdue, error}) {
@@ -42,8 +39,7 @@ function missingDetail({unread, overdue, error}) {
 
 const about = (r, live) => [
   live ? r.ending ? 'Runs build ' : 'Rolling out build ' : 'Build ', h('code', short(r.release.build)), r.stage && ` in ${r.stage}`,
-  ` · ${bytes(r.release.sizeBytes)}`, r.release.commit && [r.release.ref ? ` · ${r.release.ref}, on top of ` : ' · commit ', commitLink(r.release.commit)],
-  ` · ordered by ${r.orderedBy}`,
+  ` · ${bytes(r.release.sizeBytes)}`, r.release.commit && [' · commit ', commitLink(r.release.commit)], ` · ordered by ${r.orderedBy}`,
   r.previous && [' · ', differenceLink(r, 'What changed')]];
 
 const differenceLink = (r, label) => h('a', {href: over({from: r.previous.rollout, to: r.id})}, label);
@@ -89,15 +85,8 @@ function verdict(r, live) {
     h('small', withdrawal ? `at ${clock(withdrawal.committed)}` : `at ${clock(ending.ended)}, after ${duration(elapsed(r.accepted, ending.ended))}`));
 }
 
-const runResults = {
-  RESULT_UNSPECIFIED: ['busy', 'Under way'], RESULT_DONE: ['good', 'Done'], RESULT_FAILED: ['bad', 'Failed'],
-  RESULT_UNKNOWN: ['bad', 'Outcome unknown'], RESULT_TO_RETRY: ['warn', 'May run again'],
-};
-
 function progressCard(status) {
   const parts = split(status.counts), hosts = status.counts?.hosts ?? 0;
-  if (status.runsOnce) return h('section.card', {id: 'single-run'}, h('p', `Each build runs at most once, on one of ${count(status.health?.hosts ?? hosts, 'host')}. `,
-    status.singleRun?.build && ['The run of build ', h('code', short(status.singleRun.build)), ` on ${status.singleRun.host}: `, badge(runResults[status.singleRun.result])]));
   if (!status.build) return h('section.card', `${count(hosts, 'host')}, and no build yet. Merge a commit, or run `,
     h('code', 'fleetwave ship'), '.');
   return h('section.card.progress', {id: 'progress'},
@@ -105,9 +94,7 @@ function progressCard(status) {
       h('div.total', h('b', percent(status.counts.healthy, hosts)), h('span', `of ${count(hosts, 'host')} healthy on `,
         status.stages.length > 0 && status.rollout?.ending ? 'the builds of their stages'
           : [h('code', short(status.build)), status.build !== status.rollout?.release.build && ', the last good build'],
-        status.excluded && `; ${number(status.excluded.count)} more excluded`,
-        status.drained && `; ${number(status.drained.count)} more drained`,
-        status.awaitingDrain && `; ${number(status.awaitingDrain.count)} waiting to drain`)),
+        status.excluded && `; ${number(status.excluded.count)} more excluded`)),
       parts.map(([phase, n]) =>
         h(n ? 'div' : 'div.none', h('b', number(n)), h('span', h('i.swatch.' + phase), phases[phase])))),
     bar(parts, hosts));
@@ -183,11 +170,6 @@ const canariesCard = (canaries, now) => canaries && card('Canaries',
     duration(elapsed(run.started, now)),
     badge(run.opened ? canaryResults[run.result] : ['idle', 'Fetching'])])) : h('p.quiet', 'No build is being tried.'));
 
-const variantsCard = ({variants = []}) => variants.length > 0 && h('div', {id: 'variants'}, card('Processors', null,
-  table(['Processor', 'Build', 'Size', 'Have it', 'Healthy', 'Failed'], variants.map(({variant, counts}) => [
-    variant.processor, h('code', variant.build.slice(0, 8)), bytes(variant.sizeBytes), number(counts.holding),
-    `${number(counts.healthy)} of ${number(counts.hosts)}`, number(counts.faltered)]))));
-
 const barsCard = (service, barred) => barred.length > 0 && h('div', {id: 'bars'}, card('Barred builds', null,
   table(['Build', 'Why', ''], barred.toReversed().map(({build, reason}) => [
     h('code', short(build)), h('span.clipped', sentence(reason)),
@@ -198,6 +180,6 @@ function historyCard(history, shown) {
     history.map(r => r.id === shown?.id ? shown : r).map(r => [
       h('a', {href: link({service: r.service, rollout: r.id}), 'aria-current': r === shown && 'true'}, clock(r.accepted)),
       [h('code', r.release.build.slice(0, 8)), h('span.why.quiet', r.release.commit && [commitLink(r.release.commit), ' '],
-        [r.release.ref && `with ${r.release.ref}`, r.stage, r.settingsOnly ? 'settings' : !r.chosenBecause && `by ${r.orderedBy}`].filter(Boolean).join(', '))],
+        [r.stage, r.settingsOnly ? 'settings' : !r.chosenBecause && `by ${r.orderedBy}`].filter(Boolean).join(', '))],
       r.ending && duration(elapsed(r.accepted, r.ending.ended)), badge(rolloutState(r)), r.previous && differenceLink(r, 'Diff')])));
 }

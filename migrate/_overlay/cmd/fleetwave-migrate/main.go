@@ -1,4 +1,4 @@
-// Command fleetwave-migrate turns a controller's log of commands, as versions 0.1.0 and 0.1.1 kept it, into a log of records.
+// Command fleetwave-migrate turns a controller's log of commands, as versions 0.1.0 and 0.2.0 kept it, into a log of records.
 //
 // It can be killed at any point, and run again. The marks in the data folder say how far it has got:
 //
@@ -29,7 +29,7 @@ const (
 
 func main() {
 	flag.Usage = func() {
-		fmt.Fprintln(os.Stderr, "Usage: fleetwave-migrate FOLDER\n\nConverts the --data folder of a stopped controller of Fleetwave 0.1.0 or 0.1.1. "+
+		fmt.Fprintln(os.Stderr, "Usage: fleetwave-migrate FOLDER\n\nConverts the --data folder of a stopped controller of Fleetwave 0.1.0 or 0.2.0. "+
 			"The old log is kept in FOLDER/"+aside+".")
 	}
 	if flag.Parse(); flag.NArg() != 1 {
@@ -58,7 +58,7 @@ func migrate(dir string) error {
 	case exists(newMark):
 		return swap()
 	case !exists(oldMark) || !exists(live):
-		return errors.New("this is not the data folder of a controller of version 0.1.0 or 0.1.1")
+		return errors.New("this is not the data folder of a controller of version 0.1.0 or 0.2.0")
 	case exists(aside):
 		return fmt.Errorf("%s is in the way: move it elsewhere", filepath.Join(dir, aside))
 	}

@@ -54,7 +54,7 @@ func (t *Translator) Entry(entry *raft.Log) ([]byte, error) {
 	before, serial := t.state(), t.state().Data().Serial
 	t.machine.Apply(entry)
 	s := t.state()
-	// The rules of 0.1.1 repair every service as they take over, and a registration can dispute another service's build.
+	// The rules of 0.2.0 repair every service as they take over, and a registration can dispute another service's build.
 	anyService := s != before || cmd.GetRegisterBuild() != nil || cmd.Service == "" && cmd.Kind != nil
 	batch, err := t.encoder.Update(s.Data(), s.NodesSince(serial), func(svc *api.ServiceRecord) bool {
 		return anyService || svc.Spec.Name == cmd.Service || svc.ChangedIndex == entry.Index

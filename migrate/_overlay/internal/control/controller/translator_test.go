@@ -21,7 +21,7 @@ func must[T any](v T, err error) T {
 }
 
 // Each controller translates from a snapshot of its own, and then applies batches that another has translated. The logs are those
-// that 0.1.0 wrote under `fleetwave-lab explore`. A leader of 0.1.1 takes over at their end, or halfway.
+// that 0.1.0 wrote under `fleetwave-lab explore`. A leader of 0.2.0 takes over at their end, or halfway.
 func TestTranslatorsAgreeWhicheverSnapshotTheyStartFrom(t *testing.T) {
 	files, _ := filepath.Glob("testdata/0.1.0/*.log.gz")
 	if len(files) == 0 {

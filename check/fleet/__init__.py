@@ -1,1 +1,0 @@
-"""Rollouts, hosts, stores and controllers, on machines whose network, disks and power can fail."""

@@ -1,1 +1,0 @@
-"""The suite for several services at once: their order, migrations, shards, drains, pins and processors."""

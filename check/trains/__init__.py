@@ -1,1 +1,0 @@
-"""The commit path: merges, builds, canaries, reverts, stages and settings."""

@@ -1,0 +1,73 @@
+package state
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// Access returns the fleet's identity providers and grants. It is nil until an admin sets some.
+func (s *State) Access() *api.Access { return s.data.Access }
+
+// setAccess replaces the providers and grants. A session's certificate carries the roles that it was issued with, so a
+// change that may take a role away ends every session.
+func (s *State) setAccess(by string, req *api.SetAccessRequest) error {
+	access := &api.Access{}
+	proto.Merge(access, req.GetAccess())
+	fleet.FillAccessDefaults(access)
+	if err := fleet.CheckAccess(access); err != nil {
+		return reject(Invalid, "%v", err)
+	}
+	old := s.data.Access
+	s.data.Access = access
+	s.record(by, "set the fleet's access to %d identity providers and %d grants", len(access.Providers), len(access.Grants))
+	if req.SignOut || !keepsAll(old.GetProviders(), access.Providers) || !grantsCover(access.Grants, old.GetGrants()) {
+		s.reissueMemberList(func(r *api.MemberList) { r.SignOuts++ })
+		s.record(by, "ended every session")
+	}
+	return nil
+}
+
+func keepsAll(old, next []*api.Provider) bool {
+	return !slices.ContainsFunc(old, func(p *api.Provider) bool {
+		return !slices.ContainsFunc(next, func(q *api.Provider) bool { return proto.Equal(p, q) })
+	})
+}
+
+// grantsCover reports whether each old grant is still there, perhaps for more users, groups or services.
+func grantsCover(next, old []*api.RoleGrant) bool {
+	for _, before := range old {
+		covers := func(after *api.RoleGrant) bool {
+			return after.Provider == before.Provider && after.Role >= before.Role &&
+				proto.Equal(&api.RoleGrant{Claims: after.Claims}, &api.RoleGrant{Claims: before.Claims}) &&
+				includes(after.Users, before.Users) && includes(after.Groups, before.Groups) &&
+				(len(after.Users)+len(after.Groups) == 0) == (len(before.Users)+len(before.Groups) == 0) &&
+				(len(after.Services) == 0 || len(before.Services) > 0 && includes(after.Services, before.Services))
+		}
+		if !slices.ContainsFunc(next, covers) {
+			return false
+		}
+	}
+	return true
+}
+
+func includes(all, some []string) bool {
+	return !slices.ContainsFunc(some, func(s string) bool { return !slices.Contains(all, s) })
+}
+
+// SignIn returns the operator that a verified account signs in as, or why it may not.
+func (s *State) SignIn(account fleet.Account, publicKey []byte) (*api.Node, error) {
+	n := account.Operator(s.data.Access)
+	n.PublicKey, n.Session = publicKey, &api.Session{SignOuts: s.data.MemberList.SignOuts}
+	switch {
+	case n.Role == api.Role_ROLE_UNSPECIFIED:
+		return nil, reject(Denied, "%s knows you as %.200q, in the groups %.1000q, and no grant of this fleet matches that: "+
+			"ask an admin to add one with `fleetwave access apply`", account.Provider, account.User, account.Groups)
+	case s.byName[n.Name] != nil && !s.byName[n.Name].Retired:
+		return nil, reject(Conflict, "the name %[1]s belongs to a key file: an admin can free it with `fleetwave hosts retire %[1]s`", n.Name)
+	}
+	return n, nil
+}

@@ -1,5 +1,0 @@
-//go:build !amd64 || purego
-
-package sha256many
-
-func supported() []kernel { return nil }
