@@ -35,7 +35,7 @@ var laterVersion = mutation.Bug{Name: "later-version", Edits: []mutation.Edit{
 		svc.Goal = fleet.ShallowCopy(svc.Goal)
 		svc.Goal.Epoch--
 	}`},
-	{File: "internal/control/state/migrations.go", Old: "var leastVersion = SupportedVersion()", New: `var leastVersion = SupportedVersion()
+	{File: "internal/control/state/migrations.go", Old: "const leastVersion = 3", New: `const leastVersion = 3
 
 func init() {
 	migrations = append(migrations, func(s *State) { s.Services()[0].FrozenBecause = "migrated" })

@@ -25,9 +25,7 @@ var migrations = []func(*State){
 
 // leastVersion is supported by every controller that can read the log, so a term's first command migrates that far. Any later migration
 // waits until all voters support it, and until then the rules must go by State.Version.
-//
-// Before a release, replace this by its value.
-var leastVersion = SupportedVersion()
+const leastVersion = 3
 
 // SupportedVersion is the highest version of the state that this program understands.
 func SupportedVersion() uint32 { return uint32(len(migrations)) }
