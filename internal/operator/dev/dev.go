@@ -297,8 +297,9 @@ func (f *Fleet) spawn(n *api.Node, token string) error {
 	cmd := exec.Command(f.Program, args...)
 	cmd.Env = slices.Concat(os.Environ(), f.Env, []string{"FLEETWAVE_TOKEN=" + token})
 	cmd.Stdout, cmd.Stderr = log, log
-	// Ctrl-C reaches this process only, which then stops the nodes in order.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	// Ctrl-C reaches this process only, which then stops the nodes in order. Linux may share the processors out by session, and
+	// each supervisor has one, so nodes that shared a session would starve.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
 		return err
 	}
