@@ -2209,8 +2209,10 @@ type Run struct {
 	MaxDraining uint32 `protobuf:"varint,621,opt,name=max_draining,json=maxDraining,proto3" json:"max_draining,omitempty"`
 	// The stop signal goes to the command's own process, and to the others only once that has exited.
 	SignalMainFirst bool `protobuf:"varint,622,opt,name=signal_main_first,json=signalMainFirst,proto3" json:"signal_main_first,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A container's file states SIGTERM, which is also the default. The image's own stop signal is then not used.
+	StopSignalStated bool `protobuf:"varint,700,opt,name=stop_signal_stated,json=stopSignalStated,proto3" json:"stop_signal_stated,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -2386,6 +2388,13 @@ func (x *Run) GetMaxDraining() uint32 {
 func (x *Run) GetSignalMainFirst() bool {
 	if x != nil {
 		return x.SignalMainFirst
+	}
+	return false
+}
+
+func (x *Run) GetStopSignalStated() bool {
+	if x != nil {
+		return x.StopSignalStated
 	}
 	return false
 }
@@ -4046,8 +4055,10 @@ type Goal struct {
 	// An operator's order: a program of a release with this sequence or a lower one, if that has been rolled back, is stopped before its
 	// successor starts.
 	StopFirstThrough uint64 `protobuf:"varint,640,opt,name=stop_first_through,json=stopFirstThrough,proto3" json:"stop_first_through,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The service's file does not state start-first. So a host stops a program first if its successor would write to the same files.
+	ForbidsSharing bool `protobuf:"varint,757,opt,name=forbids_sharing,json=forbidsSharing,proto3" json:"forbids_sharing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Goal) Reset() {
@@ -4206,6 +4217,13 @@ func (x *Goal) GetStopFirstThrough() uint64 {
 		return x.StopFirstThrough
 	}
 	return 0
+}
+
+func (x *Goal) GetForbidsSharing() bool {
+	if x != nil {
+		return x.ForbidsSharing
+	}
+	return false
 }
 
 // Tells a set of hosts which release to run. Policies such as waves produce assignments; hosts and relays only follow them.
@@ -6838,7 +6856,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\tdashboard\x18\x05 \x01(\tR\tdashboard\x12\x1d\n" +
 	"\n" +
 	"auto_merge\x18\x06 \x01(\tR\tautoMerge\x12$\n" +
-	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\xf2\t\n" +
+	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\xa1\n" +
+	"\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
 	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x128\n" +
@@ -6862,7 +6881,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05ports\x18\xa2\x01 \x03(\v2\x1c.fleetwave.v1.Run.PortsEntryR\x05ports\x12\"\n" +
 	"\fdrain_stated\x18\xec\x04 \x01(\bR\vdrainStated\x12\"\n" +
 	"\fmax_draining\x18\xed\x04 \x01(\rR\vmaxDraining\x12+\n" +
-	"\x11signal_main_first\x18\xee\x04 \x01(\bR\x0fsignalMainFirst\x1a6\n" +
+	"\x11signal_main_first\x18\xee\x04 \x01(\bR\x0fsignalMainFirst\x12-\n" +
+	"\x12stop_signal_stated\x18\xbc\x05 \x01(\bR\x10stopSignalStated\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aS\n" +
@@ -7067,7 +7087,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
 	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
 	"\tfor_group\x18d \x01(\bR\bforGroup\x12\x16\n" +
-	"\x06stored\x18e \x01(\bR\x06stored\"\xcd\x06\n" +
+	"\x06stored\x18e \x01(\bR\x06stored\"\xf7\x06\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -7088,7 +7108,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"older_good\x18\x0e \x03(\tR\tolderGood\x12\x1d\n" +
 	"\tdismissal\x18\xd8\x04 \x01(\bR\tdismissal\x12-\n" +
-	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x1aA\n" +
+	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12(\n" +
+	"\x0fforbids_sharing\x18\xf5\x05 \x01(\bR\x0eforbidsSharing\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x92\x03\n" +

@@ -81,7 +81,7 @@ func (x Program_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Phase.Descriptor instead.
 func (Program_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{14, 0}
+	return file_host_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Program_Fault int32
@@ -137,7 +137,7 @@ func (x Program_Fault) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Fault.Descriptor instead.
 func (Program_Fault) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{14, 1}
+	return file_host_proto_rawDescGZIP(), []int{16, 1}
 }
 
 type Record_Fallback int32
@@ -190,7 +190,7 @@ func (x Record_Fallback) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Record_Fallback.Descriptor instead.
 func (Record_Fallback) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{16, 0}
+	return file_host_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type GoalRequest struct {
@@ -509,6 +509,7 @@ type SupervisorOrder struct {
 	//	*SupervisorOrder_Renew
 	//	*SupervisorOrder_HandOver
 	//	*SupervisorOrder_Kill
+	//	*SupervisorOrder_SetDrain
 	Order isSupervisorOrder_Order `protobuf_oneof:"order"`
 	// Set on a stop order whose purpose is to let another program start.
 	MakeWay       *MakeWay `protobuf:"bytes,6,opt,name=make_way,json=makeWay,proto3" json:"make_way,omitempty"`
@@ -623,6 +624,15 @@ func (x *SupervisorOrder) GetKill() uint64 {
 	return 0
 }
 
+func (x *SupervisorOrder) GetSetDrain() *SetDrain {
+	if x != nil {
+		if x, ok := x.Order.(*SupervisorOrder_SetDrain); ok {
+			return x.SetDrain
+		}
+	}
+	return nil
+}
+
 func (x *SupervisorOrder) GetMakeWay() *MakeWay {
 	if x != nil {
 		return x.MakeWay
@@ -666,6 +676,10 @@ type SupervisorOrder_Kill struct {
 	Kill uint64 `protobuf:"varint,620,opt,name=kill,proto3,oneof"`
 }
 
+type SupervisorOrder_SetDrain struct {
+	SetDrain *SetDrain `protobuf:"bytes,700,opt,name=set_drain,json=setDrain,proto3,oneof"`
+}
+
 func (*SupervisorOrder_Start) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_Switch) isSupervisorOrder_Order() {}
@@ -680,6 +694,125 @@ func (*SupervisorOrder_HandOver) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_Kill) isSupervisorOrder_Order() {}
 
+func (*SupervisorOrder_SetDrain) isSupervisorOrder_Order() {}
+
+// Gives a program the run.drain of newer settings than its own.
+type SetDrain struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Program uint64                 `protobuf:"varint,1,opt,name=program,proto3" json:"program,omitempty"`
+	// If it is not set, the program's own counts again.
+	Drain         *Drain `protobuf:"bytes,2,opt,name=drain,proto3" json:"drain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetDrain) Reset() {
+	*x = SetDrain{}
+	mi := &file_host_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDrain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDrain) ProtoMessage() {}
+
+func (x *SetDrain) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDrain.ProtoReflect.Descriptor instead.
+func (*SetDrain) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SetDrain) GetProgram() uint64 {
+	if x != nil {
+		return x.Program
+	}
+	return 0
+}
+
+func (x *SetDrain) GetDrain() *Drain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+// The time that a program has to exit.
+type Drain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ms    int64                  `protobuf:"varint,1,opt,name=ms,proto3" json:"ms,omitempty"`
+	// The service's file states it, so even a program with data is killed after it.
+	Stated bool `protobuf:"varint,2,opt,name=stated,proto3" json:"stated,omitempty"`
+	// That of the release which it comes from.
+	SettingsRevision uint64 `protobuf:"varint,3,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Drain) Reset() {
+	*x = Drain{}
+	mi := &file_host_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Drain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Drain) ProtoMessage() {}
+
+func (x *Drain) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Drain.ProtoReflect.Descriptor instead.
+func (*Drain) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Drain) GetMs() int64 {
+	if x != nil {
+		return x.Ms
+	}
+	return 0
+}
+
+func (x *Drain) GetStated() bool {
+	if x != nil {
+		return x.Stated
+	}
+	return false
+}
+
+func (x *Drain) GetSettingsRevision() uint64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
 type MakeWay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The end of the other program's permit. After it nothing is stopped.
@@ -692,7 +825,7 @@ type MakeWay struct {
 
 func (x *MakeWay) Reset() {
 	*x = MakeWay{}
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +837,7 @@ func (x *MakeWay) String() string {
 func (*MakeWay) ProtoMessage() {}
 
 func (x *MakeWay) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +850,7 @@ func (x *MakeWay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeWay.ProtoReflect.Descriptor instead.
 func (*MakeWay) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{7}
+	return file_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MakeWay) GetByNs() int64 {
@@ -758,8 +891,12 @@ type StartProgram struct {
 	PortsDir string `protobuf:"bytes,162,opt,name=ports_dir,json=portsDir,proto3" json:"ports_dir,omitempty"`
 	// The agent answers a program that awaits a permit.
 	Renewable bool `protobuf:"varint,163,opt,name=renewable,proto3" json:"renewable,omitempty"`
-	// The agent's --volumes, if it has one. For a run.data that is a name, data_dir is the path in the agent's data folder, which may lead elsewhere.
+	// Deprecated: Marked as deprecated in host.proto.
 	VolumesDir string `protobuf:"bytes,620,opt,name=volumes_dir,json=volumesDir,proto3" json:"volumes_dir,omitempty"`
+	// The file that says as which user the last program on data_dir ran. It is set if the agent has found that folder to be this service's.
+	DataUserFile string `protobuf:"bytes,700,opt,name=data_user_file,json=dataUserFile,proto3" json:"data_user_file,omitempty"`
+	// The home of the service's own user. If it is empty, that is in users_dir.
+	HomeDir string `protobuf:"bytes,701,opt,name=home_dir,json=homeDir,proto3" json:"home_dir,omitempty"`
 	// The release has yet to succeed.
 	Candidate     bool `protobuf:"varint,640,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -768,7 +905,7 @@ type StartProgram struct {
 
 func (x *StartProgram) Reset() {
 	*x = StartProgram{}
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +917,7 @@ func (x *StartProgram) String() string {
 func (*StartProgram) ProtoMessage() {}
 
 func (x *StartProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +930,7 @@ func (x *StartProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartProgram.ProtoReflect.Descriptor instead.
 func (*StartProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{8}
+	return file_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StartProgram) GetProgram() uint64 {
@@ -887,9 +1024,24 @@ func (x *StartProgram) GetRenewable() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in host.proto.
 func (x *StartProgram) GetVolumesDir() string {
 	if x != nil {
 		return x.VolumesDir
+	}
+	return ""
+}
+
+func (x *StartProgram) GetDataUserFile() string {
+	if x != nil {
+		return x.DataUserFile
+	}
+	return ""
+}
+
+func (x *StartProgram) GetHomeDir() string {
+	if x != nil {
+		return x.HomeDir
 	}
 	return ""
 }
@@ -913,7 +1065,7 @@ type SecretVariable struct {
 
 func (x *SecretVariable) Reset() {
 	*x = SecretVariable{}
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1077,7 @@ func (x *SecretVariable) String() string {
 func (*SecretVariable) ProtoMessage() {}
 
 func (x *SecretVariable) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1090,7 @@ func (x *SecretVariable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretVariable.ProtoReflect.Descriptor instead.
 func (*SecretVariable) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{9}
+	return file_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SecretVariable) GetName() string {
@@ -973,7 +1125,7 @@ type RenewPermit struct {
 
 func (x *RenewPermit) Reset() {
 	*x = RenewPermit{}
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1137,7 @@ func (x *RenewPermit) String() string {
 func (*RenewPermit) ProtoMessage() {}
 
 func (x *RenewPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1150,7 @@ func (x *RenewPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewPermit.ProtoReflect.Descriptor instead.
 func (*RenewPermit) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{10}
+	return file_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RenewPermit) GetProgram() uint64 {
@@ -1026,7 +1178,7 @@ type SwitchProgram struct {
 
 func (x *SwitchProgram) Reset() {
 	*x = SwitchProgram{}
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1190,7 @@ func (x *SwitchProgram) String() string {
 func (*SwitchProgram) ProtoMessage() {}
 
 func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1203,7 @@ func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchProgram.ProtoReflect.Descriptor instead.
 func (*SwitchProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{11}
+	return file_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SwitchProgram) GetProgram() uint64 {
@@ -1097,7 +1249,7 @@ type SupervisorState struct {
 
 func (x *SupervisorState) Reset() {
 	*x = SupervisorState{}
-	mi := &file_host_proto_msgTypes[12]
+	mi := &file_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1261,7 @@ func (x *SupervisorState) String() string {
 func (*SupervisorState) ProtoMessage() {}
 
 func (x *SupervisorState) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[12]
+	mi := &file_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1274,7 @@ func (x *SupervisorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupervisorState.ProtoReflect.Descriptor instead.
 func (*SupervisorState) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{12}
+	return file_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SupervisorState) GetVersion() uint32 {
@@ -1211,7 +1363,7 @@ type ReleaseTraffic struct {
 
 func (x *ReleaseTraffic) Reset() {
 	*x = ReleaseTraffic{}
-	mi := &file_host_proto_msgTypes[13]
+	mi := &file_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1375,7 @@ func (x *ReleaseTraffic) String() string {
 func (*ReleaseTraffic) ProtoMessage() {}
 
 func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[13]
+	mi := &file_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1388,7 @@ func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTraffic.ProtoReflect.Descriptor instead.
 func (*ReleaseTraffic) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{13}
+	return file_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReleaseTraffic) GetRelease() string {
@@ -1303,19 +1455,23 @@ type Program struct {
 	Hoards string `protobuf:"bytes,25,opt,name=hoards,proto3" json:"hoards,omitempty"`
 	// Its command has not been executed yet.
 	Preparing bool `protobuf:"varint,26,opt,name=preparing,proto3" json:"preparing,omitempty"`
-	// When its drain began. Zero if it has not.
+	// When its time to exit began, which is once it has had its signal and has no clients. Zero if it has not.
 	DrainBeganNs int64 `protobuf:"varint,620,opt,name=drain_began_ns,json=drainBeganNs,proto3" json:"drain_began_ns,omitempty"`
 	// It has been sent its stop signal.
 	Signalled bool `protobuf:"varint,621,opt,name=signalled,proto3" json:"signalled,omitempty"`
 	// Its drain is over, and it is not killed, because it has data and its settings state no drain.
-	Overdue       bool `protobuf:"varint,622,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Overdue bool `protobuf:"varint,622,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// What the last SetDrain gave it.
+	NewerDrain *Drain `protobuf:"bytes,700,opt,name=newer_drain,json=newerDrain,proto3" json:"newer_drain,omitempty"`
+	// With run.stop_signal_to: main, its other processes have yet to be sent the signal.
+	OthersAwaitSignal bool `protobuf:"varint,701,opt,name=others_await_signal,json=othersAwaitSignal,proto3" json:"others_await_signal,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_host_proto_msgTypes[14]
+	mi := &file_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1483,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[14]
+	mi := &file_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1496,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{14}
+	return file_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Program) GetId() uint64 {
@@ -1491,6 +1647,20 @@ func (x *Program) GetOverdue() bool {
 	return false
 }
 
+func (x *Program) GetNewerDrain() *Drain {
+	if x != nil {
+		return x.NewerDrain
+	}
+	return nil
+}
+
+func (x *Program) GetOthersAwaitSignal() bool {
+	if x != nil {
+		return x.OthersAwaitSignal
+	}
+	return false
+}
+
 // What an agent keeps on disk about one service.
 type HostMemory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1511,7 +1681,7 @@ type HostMemory struct {
 
 func (x *HostMemory) Reset() {
 	*x = HostMemory{}
-	mi := &file_host_proto_msgTypes[15]
+	mi := &file_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1693,7 @@ func (x *HostMemory) String() string {
 func (*HostMemory) ProtoMessage() {}
 
 func (x *HostMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[15]
+	mi := &file_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1706,7 @@ func (x *HostMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostMemory.ProtoReflect.Descriptor instead.
 func (*HostMemory) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{15}
+	return file_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostMemory) GetGoal() *Signed {
@@ -1620,7 +1790,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_host_proto_msgTypes[16]
+	mi := &file_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1802,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[16]
+	mi := &file_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1815,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{16}
+	return file_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Record) GetRollout() string {
@@ -1799,7 +1969,7 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"ProgramLog\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12+\n" +
-	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\xe4\x02\n" +
+	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\x9c\x03\n" +
 	"\x0fSupervisorOrder\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.fleetwave.v1.StartProgramH\x00R\x05start\x125\n" +
@@ -1808,12 +1978,20 @@ const file_host_proto_rawDesc = "" +
 	"\x04exit\x18\x05 \x01(\bH\x00R\x04exit\x121\n" +
 	"\x05renew\x18\a \x01(\v2\x19.fleetwave.v1.RenewPermitH\x00R\x05renew\x12\x1d\n" +
 	"\thand_over\x18\b \x01(\tH\x00R\bhandOver\x12\x15\n" +
-	"\x04kill\x18\xec\x04 \x01(\x04H\x00R\x04kill\x120\n" +
+	"\x04kill\x18\xec\x04 \x01(\x04H\x00R\x04kill\x126\n" +
+	"\tset_drain\x18\xbc\x05 \x01(\v2\x16.fleetwave.v1.SetDrainH\x00R\bsetDrain\x120\n" +
 	"\bmake_way\x18\x06 \x01(\v2\x15.fleetwave.v1.MakeWayR\amakeWayB\a\n" +
-	"\x05order\"F\n" +
+	"\x05order\"O\n" +
+	"\bSetDrain\x12\x18\n" +
+	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12)\n" +
+	"\x05drain\x18\x02 \x01(\v2\x13.fleetwave.v1.DrainR\x05drain\"\\\n" +
+	"\x05Drain\x12\x0e\n" +
+	"\x02ms\x18\x01 \x01(\x03R\x02ms\x12\x16\n" +
+	"\x06stated\x18\x02 \x01(\bR\x06stated\x12+\n" +
+	"\x11settings_revision\x18\x03 \x01(\x04R\x10settingsRevision\"F\n" +
 	"\aMakeWay\x12\x13\n" +
 	"\x05by_ns\x18\x01 \x01(\x03R\x04byNs\x12&\n" +
-	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xb1\x05\n" +
+	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xf8\x05\n" +
 	"\fStartProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x13\n" +
@@ -1827,9 +2005,11 @@ const file_host_proto_rawDesc = "" +
 	"\bdata_dir\x18\xa0\x01 \x01(\tR\adataDir\x12O\n" +
 	"\fport_listens\x18\xa1\x01 \x03(\v2+.fleetwave.v1.StartProgram.PortListensEntryR\vportListens\x12\x1c\n" +
 	"\tports_dir\x18\xa2\x01 \x01(\tR\bportsDir\x12\x1d\n" +
-	"\trenewable\x18\xa3\x01 \x01(\bR\trenewable\x12 \n" +
-	"\vvolumes_dir\x18\xec\x04 \x01(\tR\n" +
-	"volumesDir\x12\x1d\n" +
+	"\trenewable\x18\xa3\x01 \x01(\bR\trenewable\x12$\n" +
+	"\vvolumes_dir\x18\xec\x04 \x01(\tB\x02\x18\x01R\n" +
+	"volumesDir\x12%\n" +
+	"\x0edata_user_file\x18\xbc\x05 \x01(\tR\fdataUserFile\x12\x1a\n" +
+	"\bhome_dir\x18\xbd\x05 \x01(\tR\ahomeDir\x12\x1d\n" +
 	"\tcandidate\x18\x80\x05 \x01(\bR\tcandidate\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1866,7 +2046,7 @@ const file_host_proto_rawDesc = "" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\x8d\a\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xf5\a\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -1891,7 +2071,10 @@ const file_host_proto_rawDesc = "" +
 	"\tpreparing\x18\x1a \x01(\bR\tpreparing\x12%\n" +
 	"\x0edrain_began_ns\x18\xec\x04 \x01(\x03R\fdrainBeganNs\x12\x1d\n" +
 	"\tsignalled\x18\xed\x04 \x01(\bR\tsignalled\x12\x19\n" +
-	"\aoverdue\x18\xee\x04 \x01(\bR\aoverdue\"{\n" +
+	"\aoverdue\x18\xee\x04 \x01(\bR\aoverdue\x125\n" +
+	"\vnewer_drain\x18\xbc\x05 \x01(\v2\x13.fleetwave.v1.DrainR\n" +
+	"newerDrain\x12/\n" +
+	"\x13others_await_signal\x18\xbd\x05 \x01(\bR\x11othersAwaitSignal\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +
@@ -1962,7 +2145,7 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_host_proto_goTypes = []any{
 	(Program_Phase)(0),         // 0: fleetwave.v1.Program.Phase
 	(Program_Fault)(0),         // 1: fleetwave.v1.Program.Fault
@@ -1974,57 +2157,62 @@ var file_host_proto_goTypes = []any{
 	(*LogPosition)(nil),        // 7: fleetwave.v1.LogPosition
 	(*ProgramLog)(nil),         // 8: fleetwave.v1.ProgramLog
 	(*SupervisorOrder)(nil),    // 9: fleetwave.v1.SupervisorOrder
-	(*MakeWay)(nil),            // 10: fleetwave.v1.MakeWay
-	(*StartProgram)(nil),       // 11: fleetwave.v1.StartProgram
-	(*SecretVariable)(nil),     // 12: fleetwave.v1.SecretVariable
-	(*RenewPermit)(nil),        // 13: fleetwave.v1.RenewPermit
-	(*SwitchProgram)(nil),      // 14: fleetwave.v1.SwitchProgram
-	(*SupervisorState)(nil),    // 15: fleetwave.v1.SupervisorState
-	(*ReleaseTraffic)(nil),     // 16: fleetwave.v1.ReleaseTraffic
-	(*Program)(nil),            // 17: fleetwave.v1.Program
-	(*HostMemory)(nil),         // 18: fleetwave.v1.HostMemory
-	(*Record)(nil),             // 19: fleetwave.v1.Record
-	nil,                        // 20: fleetwave.v1.Containment.UnenforceableLimitsEntry
-	nil,                        // 21: fleetwave.v1.StartProgram.EnvEntry
-	nil,                        // 22: fleetwave.v1.StartProgram.PortListensEntry
-	(*Release)(nil),            // 23: fleetwave.v1.Release
-	(*RequestCounts)(nil),      // 24: fleetwave.v1.RequestCounts
-	(*Signed)(nil),             // 25: fleetwave.v1.Signed
+	(*SetDrain)(nil),           // 10: fleetwave.v1.SetDrain
+	(*Drain)(nil),              // 11: fleetwave.v1.Drain
+	(*MakeWay)(nil),            // 12: fleetwave.v1.MakeWay
+	(*StartProgram)(nil),       // 13: fleetwave.v1.StartProgram
+	(*SecretVariable)(nil),     // 14: fleetwave.v1.SecretVariable
+	(*RenewPermit)(nil),        // 15: fleetwave.v1.RenewPermit
+	(*SwitchProgram)(nil),      // 16: fleetwave.v1.SwitchProgram
+	(*SupervisorState)(nil),    // 17: fleetwave.v1.SupervisorState
+	(*ReleaseTraffic)(nil),     // 18: fleetwave.v1.ReleaseTraffic
+	(*Program)(nil),            // 19: fleetwave.v1.Program
+	(*HostMemory)(nil),         // 20: fleetwave.v1.HostMemory
+	(*Record)(nil),             // 21: fleetwave.v1.Record
+	nil,                        // 22: fleetwave.v1.Containment.UnenforceableLimitsEntry
+	nil,                        // 23: fleetwave.v1.StartProgram.EnvEntry
+	nil,                        // 24: fleetwave.v1.StartProgram.PortListensEntry
+	(*Release)(nil),            // 25: fleetwave.v1.Release
+	(*RequestCounts)(nil),      // 26: fleetwave.v1.RequestCounts
+	(*Signed)(nil),             // 27: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
-	20, // 0: fleetwave.v1.Containment.unenforceable_limits:type_name -> fleetwave.v1.Containment.UnenforceableLimitsEntry
+	22, // 0: fleetwave.v1.Containment.unenforceable_limits:type_name -> fleetwave.v1.Containment.UnenforceableLimitsEntry
 	7,  // 1: fleetwave.v1.ProgramLogRequest.after:type_name -> fleetwave.v1.LogPosition
 	7,  // 2: fleetwave.v1.ProgramLog.end:type_name -> fleetwave.v1.LogPosition
-	11, // 3: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
-	14, // 4: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
-	13, // 5: fleetwave.v1.SupervisorOrder.renew:type_name -> fleetwave.v1.RenewPermit
-	10, // 6: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
-	23, // 7: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
-	21, // 8: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
-	12, // 9: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
-	22, // 10: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
-	17, // 11: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
-	16, // 12: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
-	24, // 13: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	24, // 14: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
-	23, // 15: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
-	0,  // 16: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
-	1,  // 17: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
-	25, // 18: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	23, // 19: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
-	19, // 20: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
-	2,  // 21: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
-	6,  // 22: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	4,  // 23: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
-	3,  // 24: fleetwave.v1.Goals.GetGoal:input_type -> fleetwave.v1.GoalRequest
-	8,  // 25: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	5,  // 26: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
-	25, // 27: fleetwave.v1.Goals.GetGoal:output_type -> fleetwave.v1.Signed
-	25, // [25:28] is the sub-list for method output_type
-	22, // [22:25] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 3: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
+	16, // 4: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
+	15, // 5: fleetwave.v1.SupervisorOrder.renew:type_name -> fleetwave.v1.RenewPermit
+	10, // 6: fleetwave.v1.SupervisorOrder.set_drain:type_name -> fleetwave.v1.SetDrain
+	12, // 7: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
+	11, // 8: fleetwave.v1.SetDrain.drain:type_name -> fleetwave.v1.Drain
+	25, // 9: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	23, // 10: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
+	14, // 11: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
+	24, // 12: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
+	19, // 13: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
+	18, // 14: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
+	26, // 15: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	26, // 16: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
+	25, // 17: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	0,  // 18: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
+	1,  // 19: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
+	11, // 20: fleetwave.v1.Program.newer_drain:type_name -> fleetwave.v1.Drain
+	27, // 21: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	25, // 22: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	21, // 23: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
+	2,  // 24: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
+	6,  // 25: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	4,  // 26: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
+	3,  // 27: fleetwave.v1.Goals.GetGoal:input_type -> fleetwave.v1.GoalRequest
+	8,  // 28: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	5,  // 29: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
+	27, // 30: fleetwave.v1.Goals.GetGoal:output_type -> fleetwave.v1.Signed
+	28, // [28:31] is the sub-list for method output_type
+	25, // [25:28] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -2041,6 +2229,7 @@ func file_host_proto_init() {
 		(*SupervisorOrder_Renew)(nil),
 		(*SupervisorOrder_HandOver)(nil),
 		(*SupervisorOrder_Kill)(nil),
+		(*SupervisorOrder_SetDrain)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2048,7 +2237,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
