@@ -457,9 +457,11 @@ type Mark struct {
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The stores whose word the leader takes.
-	Witnesses     []string `protobuf:"bytes,3,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Witnesses []string `protobuf:"bytes,3,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// That field of the member list from which the witnesses were taken.
+	StoreRetirements uint32 `protobuf:"varint,740,opt,name=store_retirements,json=storeRetirements,proto3" json:"store_retirements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
@@ -511,6 +513,13 @@ func (x *Mark) GetWitnesses() []string {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *Mark) GetStoreRetirements() uint32 {
+	if x != nil {
+		return x.StoreRetirements
+	}
+	return 0
 }
 
 // What a witness keeps. The marks are signed, so that it can withhold one but not invent one.
@@ -625,11 +634,12 @@ const file_guard_proto_rawDesc = "" +
 	"\vClockBounds\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\bleast_ns\x18\x02 \x01(\x03R\aleastNs\x12\x17\n" +
-	"\amost_ns\x18\x03 \x01(\x03R\x06mostNs\"N\n" +
+	"\amost_ns\x18\x03 \x01(\x03R\x06mostNs\"|\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +
-	"\twitnesses\x18\x03 \x03(\tR\twitnesses\"w\n" +
+	"\twitnesses\x18\x03 \x03(\tR\twitnesses\x12,\n" +
+	"\x11store_retirements\x18\xe4\x05 \x01(\rR\x10storeRetirements\"w\n" +
 	"\tTestimony\x12(\n" +
 	"\x04mark\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04mark\x12*\n" +
 	"\x05fence\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\x05fence\x12\x14\n" +

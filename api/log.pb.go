@@ -112,6 +112,8 @@ type Command struct {
 	LastGoal *Goal `protobuf:"bytes,581,opt,name=last_goal,json=lastGoal,proto3" json:"last_goal,omitempty"`
 	// With apply_service: the stores have, or may have, builds of this service that the controllers have forgotten.
 	Forgotten bool `protobuf:"varint,582,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// With no kind: the log is durable up to this command.
+	DurableIndex uint64 `protobuf:"varint,740,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_BeginTerm
@@ -337,6 +339,13 @@ func (x *Command) GetForgotten() bool {
 		return x.Forgotten
 	}
 	return false
+}
+
+func (x *Command) GetDurableIndex() uint64 {
+	if x != nil {
+		return x.DurableIndex
+	}
+	return 0
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2762,7 +2771,9 @@ type Snapshot struct {
 	// Deprecated: Marked as deprecated in log.proto.
 	HasSucceeded bool `protobuf:"varint,42,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`
 	// Set from the restore of a backup until the first term after it has begun.
-	FromBackup    bool `protobuf:"varint,580,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
+	FromBackup bool `protobuf:"varint,580,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
+	// A leader has seen the log become durable up to this command.
+	DurableIndex  uint64 `protobuf:"varint,740,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2988,6 +2999,13 @@ func (x *Snapshot) GetFromBackup() bool {
 	return false
 }
 
+func (x *Snapshot) GetDurableIndex() uint64 {
+	if x != nil {
+		return x.DurableIndex
+	}
+	return 0
+}
+
 type ServiceRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The goal's field of that name.
@@ -3000,6 +3018,10 @@ type ServiceRecord struct {
 	EndedIndex uint64 `protobuf:"varint,16,opt,name=ended_index,json=endedIndex,proto3" json:"ended_index,omitempty"`
 	// The epoch of the last goal that came from a rollback, or from hosts' turns to follow one.
 	RollbackEpoch uint64 `protobuf:"varint,317,opt,name=rollback_epoch,json=rollbackEpoch,proto3" json:"rollback_epoch,omitempty"`
+	// The entry that accepted the newest rollout.
+	AcceptedIndex uint64 `protobuf:"varint,740,opt,name=accepted_index,json=acceptedIndex,proto3" json:"accepted_index,omitempty"`
+	// The service was created after a restore or an overrule, and has had no rollout. Hosts may run it under a lost goal, so it gives out none.
+	MayRunUnrecorded bool `protobuf:"varint,741,opt,name=may_run_unrecorded,json=mayRunUnrecorded,proto3" json:"may_run_unrecorded,omitempty"`
 	// The rollouts that have been rolled back, and whose endings wait for a SettleEnding. Nobody has been shown those.
 	ProvisionalEndings []string `protobuf:"bytes,420,rep,name=provisional_endings,json=provisionalEndings,proto3" json:"provisional_endings,omitempty"`
 	// The last change before an ending last gave way to the one at the deadline. No later leader would repeat a bar or a freeze up to there.
@@ -3147,6 +3169,20 @@ func (x *ServiceRecord) GetRollbackEpoch() uint64 {
 		return x.RollbackEpoch
 	}
 	return 0
+}
+
+func (x *ServiceRecord) GetAcceptedIndex() uint64 {
+	if x != nil {
+		return x.AcceptedIndex
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetMayRunUnrecorded() bool {
+	if x != nil {
+		return x.MayRunUnrecorded
+	}
+	return false
 }
 
 func (x *ServiceRecord) GetProvisionalEndings() []string {
@@ -4874,7 +4910,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x86\"\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xac\"\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -4894,7 +4930,8 @@ const file_log_proto_rawDesc = "" +
 	"\x13keep_others_changes\x18\xa8\x05 \x01(\bR\x11keepOthersChanges\x12,\n" +
 	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x01R\rifFileVersion\x88\x01\x01\x120\n" +
 	"\tlast_goal\x18\xc5\x04 \x01(\v2\x12.fleetwave.v1.GoalR\blastGoal\x12\x1d\n" +
-	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x128\n" +
+	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x12$\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
 	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x12G\n" +
@@ -5121,7 +5158,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x02\"\xf6\b\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\x9c\t\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\x05rules\x18( \x01(\rB\x02\x18\x01R\x05rules\x12\x19\n" +
@@ -5154,7 +5191,8 @@ const file_log_proto_rawDesc = "" +
 	"keyRecords\x12'\n" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
-	"fromBackup\"\xe0\x10\n" +
+	"fromBackup\x12$\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xb7\x11\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -5162,7 +5200,9 @@ const file_log_proto_rawDesc = "" +
 	"\rchanged_index\x18\x03 \x01(\x04R\fchangedIndex\x12\x1f\n" +
 	"\vended_index\x18\x10 \x01(\x04R\n" +
 	"endedIndex\x12&\n" +
-	"\x0erollback_epoch\x18\xbd\x02 \x01(\x04R\rrollbackEpoch\x120\n" +
+	"\x0erollback_epoch\x18\xbd\x02 \x01(\x04R\rrollbackEpoch\x12&\n" +
+	"\x0eaccepted_index\x18\xe4\x05 \x01(\x04R\racceptedIndex\x12-\n" +
+	"\x12may_run_unrecorded\x18\xe5\x05 \x01(\bR\x10mayRunUnrecorded\x120\n" +
 	"\x13provisional_endings\x18\xa4\x03 \x03(\tR\x12provisionalEndings\x12%\n" +
 	"\x0egave_way_index\x18\xa5\x03 \x01(\x04R\fgaveWayIndex\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12%\n" +
