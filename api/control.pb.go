@@ -1062,6 +1062,8 @@ type GetServiceResponse struct {
 	Branch []string `protobuf:"bytes,9,rep,name=branch,proto3" json:"branch,omitempty"`
 	// With branch: the ids of the known commits that a force push has taken off it.
 	Dropped []string `protobuf:"bytes,660,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	// The changes that operators hold, whether or not they are still on the branch.
+	Held []*Change `protobuf:"bytes,760,rep,name=held,proto3" json:"held,omitempty"`
 	// Rises with every apply that changes the service.
 	FileVersion uint32 `protobuf:"varint,680,opt,name=file_version,json=fileVersion,proto3" json:"file_version,omitempty"`
 	// What a rollback can go to, newest first. ListServices leaves them out.
@@ -1189,6 +1191,13 @@ func (x *GetServiceResponse) GetBranch() []string {
 func (x *GetServiceResponse) GetDropped() []string {
 	if x != nil {
 		return x.Dropped
+	}
+	return nil
+}
+
+func (x *GetServiceResponse) GetHeld() []*Change {
+	if x != nil {
+		return x.Held
 	}
 	return nil
 }
@@ -6622,8 +6631,10 @@ type ObserveCommitsRequest struct {
 	// Oldest first, with id, subject, author, merged, merged_commits, reverts and ignored.
 	Commits []*Commit `protobuf:"bytes,3,rep,name=commits,proto3" json:"commits,omitempty"`
 	// The branch was rewritten: known commits after `fork` (all of them, if it is empty or unknown) are no longer on it.
-	Rewritten     bool   `protobuf:"varint,4,opt,name=rewritten,proto3" json:"rewritten,omitempty"`
-	Fork          string `protobuf:"bytes,5,opt,name=fork,proto3" json:"fork,omitempty"`
+	Rewritten bool   `protobuf:"varint,4,opt,name=rewritten,proto3" json:"rewritten,omitempty"`
+	Fork      string `protobuf:"bytes,5,opt,name=fork,proto3" json:"fork,omitempty"`
+	// The branch has further commits, which did not fit into this request.
+	Partial       bool `protobuf:"varint,760,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6691,6 +6702,13 @@ func (x *ObserveCommitsRequest) GetFork() string {
 		return x.Fork
 	}
 	return ""
+}
+
+func (x *ObserveCommitsRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type ClaimCommitRequest struct {
@@ -7687,7 +7705,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\xbf\x05\n" +
+	"withBranch\"\xea\x05\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -7702,7 +7720,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05bases\x18\a \x03(\tR\x05bases\x120\n" +
 	"\x12branch_read_ms_ago\x18\b \x01(\x03H\x00R\x0fbranchReadMsAgo\x88\x01\x01\x12\x16\n" +
 	"\x06branch\x18\t \x03(\tR\x06branch\x12\x19\n" +
-	"\adropped\x18\x94\x05 \x03(\tR\adropped\x12\"\n" +
+	"\adropped\x18\x94\x05 \x03(\tR\adropped\x12)\n" +
+	"\x04held\x18\xf8\x05 \x03(\v2\x14.fleetwave.v1.ChangeR\x04held\x12\"\n" +
 	"\ffile_version\x18\xa8\x05 \x01(\rR\vfileVersion\x12A\n" +
 	"\x10earlier_releases\x18\xc4\x04 \x03(\v2\x15.fleetwave.v1.ReleaseR\x0fearlierReleases\x12 \n" +
 	"\vawaits_keep\x18\xc5\x04 \x01(\bR\n" +
@@ -8197,13 +8216,14 @@ const file_control_proto_rawDesc = "" +
 	"\tproof_key\x18\x02 \x01(\fR\bproofKey\x121\n" +
 	"\vmember_list\x18\x03 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\"\x0e\n" +
 	"\fLeaveRequest\"\x12\n" +
-	"\x10GetRosterRequest\"\xa9\x01\n" +
+	"\x10GetRosterRequest\"\xc4\x01\n" +
 	"\x15ObserveCommitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12.\n" +
 	"\acommits\x18\x03 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\x12\x1c\n" +
 	"\trewritten\x18\x04 \x01(\bR\trewritten\x12\x12\n" +
-	"\x04fork\x18\x05 \x01(\tR\x04fork\"\xa3\x05\n" +
+	"\x04fork\x18\x05 \x01(\tR\x04fork\x12\x19\n" +
+	"\apartial\x18\xf8\x05 \x01(\bR\apartial\"\xa3\x05\n" +
 	"\x12ClaimCommitRequest\x12P\n" +
 	"\n" +
 	"unreadable\x18\x01 \x03(\v20.fleetwave.v1.ClaimCommitRequest.UnreadableEntryR\n" +
@@ -8528,218 +8548,219 @@ var file_control_proto_depIdxs = []int32{
 	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	74,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	111, // 11: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	112, // 12: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	111, // 13: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	111, // 14: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	111, // 15: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	113, // 16: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
-	16,  // 17: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	114, // 18: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	115, // 19: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	116, // 20: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	0,   // 21: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	117, // 22: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	35,  // 23: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	117, // 24: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	36,  // 25: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	73,  // 26: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	117, // 27: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	41,  // 28: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	118, // 29: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	112, // 30: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	47,  // 31: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	115, // 32: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	48,  // 33: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,   // 34: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	99,  // 35: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	119, // 36: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	112, // 37: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	120, // 38: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	56,  // 39: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	110, // 40: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	115, // 41: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	100, // 42: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	101, // 43: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	102, // 44: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	103, // 45: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	104, // 46: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	2,   // 47: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	115, // 48: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	114, // 49: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	69,  // 50: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	110, // 51: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	116, // 52: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	78,  // 53: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	79,  // 54: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	81,  // 55: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	19,  // 56: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	77,  // 57: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	76,  // 58: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	117, // 59: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	117, // 60: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	121, // 61: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	74,  // 62: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	70,  // 63: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	73,  // 64: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	73,  // 65: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	73,  // 66: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	73,  // 67: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	117, // 68: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	73,  // 69: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	73,  // 70: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	73,  // 71: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	72,  // 72: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	71,  // 73: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	73,  // 74: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	73,  // 75: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	73,  // 76: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	73,  // 77: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	75,  // 78: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	110, // 79: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	118, // 80: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	78,  // 81: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	81,  // 82: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	80,  // 83: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	78,  // 84: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	115, // 85: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	114, // 86: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	117, // 87: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	105, // 88: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	106, // 89: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	107, // 90: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	108, // 91: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	109, // 92: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	117, // 93: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	91,  // 94: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	91,  // 95: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	122, // 96: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	88,  // 97: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	109, // 98: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	91,  // 99: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	123, // 100: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	123, // 101: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	89,  // 102: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	89,  // 103: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 104: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 105: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 106: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 107: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 108: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 109: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 110: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 111: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 112: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 113: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 114: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 115: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 116: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 117: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 118: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 119: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 120: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 121: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 122: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	40,  // 123: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	43,  // 124: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	39,  // 125: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	38,  // 126: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	38,  // 127: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	37,  // 128: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	45,  // 129: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	49,  // 130: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	51,  // 131: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	50,  // 132: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	124, // 133: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	125, // 134: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	53,  // 135: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	54,  // 136: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	60,  // 137: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	62,  // 138: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	61,  // 139: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	61,  // 140: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	57,  // 141: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	59,  // 142: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	63,  // 143: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	64,  // 144: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	66,  // 145: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	67,  // 146: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	67,  // 147: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	82,  // 148: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	126, // 149: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	127, // 150: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	83,  // 151: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	86,  // 152: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 153: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	85,  // 154: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	87,  // 155: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	88,  // 156: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	95,  // 157: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	97,  // 158: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	92,  // 159: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	94,  // 160: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 161: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 162: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 163: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 164: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 165: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 166: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 167: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 168: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 169: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 170: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	128, // 171: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	116, // 172: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	116, // 173: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 174: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	116, // 175: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 176: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	116, // 177: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	116, // 178: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 179: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	42,  // 180: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	44,  // 181: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 182: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 183: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 184: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 185: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	46,  // 186: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	115, // 187: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	52,  // 188: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 189: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 190: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	129, // 191: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 192: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	55,  // 193: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 194: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	63,  // 195: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 196: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 197: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	58,  // 198: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 199: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	65,  // 200: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	16,  // 201: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 202: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	68,  // 203: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	68,  // 204: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	84,  // 205: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	130, // 206: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	84,  // 207: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	84,  // 208: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	114, // 209: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 210: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 211: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 212: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	90,  // 213: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	96,  // 214: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 215: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	93,  // 216: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 217: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	161, // [161:218] is the sub-list for method output_type
-	104, // [104:161] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	91,  // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
+	111, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	112, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	111, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	111, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	111, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	113, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	16,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	114, // 19: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	115, // 20: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	116, // 21: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	0,   // 22: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	117, // 23: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	35,  // 24: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	117, // 25: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	36,  // 26: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	73,  // 27: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	117, // 28: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	41,  // 29: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	118, // 30: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	112, // 31: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	47,  // 32: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	115, // 33: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	48,  // 34: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 35: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	99,  // 36: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	119, // 37: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	112, // 38: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	120, // 39: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	56,  // 40: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	110, // 41: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	115, // 42: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	100, // 43: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	101, // 44: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	102, // 45: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	103, // 46: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	104, // 47: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	2,   // 48: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	115, // 49: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	114, // 50: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	69,  // 51: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	110, // 52: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	116, // 53: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	78,  // 54: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	79,  // 55: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	81,  // 56: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	19,  // 57: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	77,  // 58: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	76,  // 59: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	117, // 60: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	117, // 61: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	121, // 62: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	74,  // 63: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	70,  // 64: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	73,  // 65: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	73,  // 66: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	73,  // 67: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	73,  // 68: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	117, // 69: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	73,  // 70: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	73,  // 71: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	73,  // 72: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	72,  // 73: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	71,  // 74: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	73,  // 75: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	73,  // 76: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	73,  // 77: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	73,  // 78: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	75,  // 79: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	110, // 80: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	118, // 81: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	78,  // 82: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	81,  // 83: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	80,  // 84: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	78,  // 85: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	115, // 86: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	114, // 87: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	117, // 88: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	105, // 89: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	106, // 90: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	107, // 91: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	108, // 92: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	109, // 93: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	117, // 94: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	91,  // 95: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	91,  // 96: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	122, // 97: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	88,  // 98: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	109, // 99: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	91,  // 100: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	123, // 101: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	123, // 102: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	89,  // 103: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	89,  // 104: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 105: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 106: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 107: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 108: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 109: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 110: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 111: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 112: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 113: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 114: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 115: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 116: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 117: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 118: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 119: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 120: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 121: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 122: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 123: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	40,  // 124: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	43,  // 125: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	39,  // 126: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	38,  // 127: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	38,  // 128: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	37,  // 129: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	45,  // 130: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	49,  // 131: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	51,  // 132: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	50,  // 133: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	124, // 134: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	125, // 135: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	53,  // 136: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	54,  // 137: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	60,  // 138: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	62,  // 139: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	61,  // 140: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	61,  // 141: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	57,  // 142: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	59,  // 143: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	63,  // 144: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	64,  // 145: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	66,  // 146: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	67,  // 147: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	67,  // 148: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	82,  // 149: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	126, // 150: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	127, // 151: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	83,  // 152: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	86,  // 153: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 154: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	85,  // 155: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	87,  // 156: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	88,  // 157: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	95,  // 158: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	97,  // 159: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	92,  // 160: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	94,  // 161: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 162: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 163: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 164: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 165: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 166: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 167: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 168: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 169: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 170: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 171: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	128, // 172: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	116, // 173: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	116, // 174: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 175: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	116, // 176: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 177: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	116, // 178: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	116, // 179: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 180: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	42,  // 181: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	44,  // 182: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 183: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 184: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 185: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 186: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	46,  // 187: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	115, // 188: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	52,  // 189: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 190: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 191: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	129, // 192: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 193: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	55,  // 194: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 195: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	63,  // 196: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 197: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 198: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	58,  // 199: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 200: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	65,  // 201: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	16,  // 202: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 203: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	68,  // 204: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	68,  // 205: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	84,  // 206: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	130, // 207: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	84,  // 208: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	84,  // 209: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	114, // 210: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 211: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 212: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 213: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	90,  // 214: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	96,  // 215: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 216: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	93,  // 217: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 218: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	162, // [162:219] is the sub-list for method output_type
+	105, // [105:162] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

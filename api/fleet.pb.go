@@ -5735,7 +5735,11 @@ type Commit struct {
 	// The ids, or their beginnings, that the Depends-On trailers of its message give.
 	DependsOn []string `protobuf:"bytes,523,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
 	// It changes a file under source.in_order.
-	InOrder       bool `protobuf:"varint,524,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
+	InOrder bool `protobuf:"varint,524,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
+	// Only in a builder's report: the held commits that have left the branch, and whose change this commit brings back.
+	Restores []string `protobuf:"bytes,760,rep,name=restores,proto3" json:"restores,omitempty"`
+	// The commits without which an operator has let it ship, despite its Depends-On trailers.
+	FreedFrom     []string `protobuf:"bytes,761,rep,name=freed_from,json=freedFrom,proto3" json:"freed_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6057,6 +6061,20 @@ func (x *Commit) GetInOrder() bool {
 		return x.InOrder
 	}
 	return false
+}
+
+func (x *Commit) GetRestores() []string {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
+}
+
+func (x *Commit) GetFreedFrom() []string {
+	if x != nil {
+		return x.FreedFrom
+	}
+	return nil
 }
 
 // A Tree is a position on a branch, less some commits.
@@ -7265,7 +7283,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04pair\x18\v \x01(\bB\x02\x18\x01R\x04pair\x12'\n" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
-	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xcb\v\n" +
+	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\x88\f\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -7313,7 +7331,10 @@ const file_fleet_proto_rawDesc = "" +
 	"hold_order\x18\x8a\x04 \x01(\v2\x17.fleetwave.v1.HoldOrderR\tholdOrder\x12\x1e\n" +
 	"\n" +
 	"depends_on\x18\x8b\x04 \x03(\tR\tdependsOn\x12\x1a\n" +
-	"\bin_order\x18\x8c\x04 \x01(\bR\ainOrder\"8\n" +
+	"\bin_order\x18\x8c\x04 \x01(\bR\ainOrder\x12\x1b\n" +
+	"\brestores\x18\xf8\x05 \x03(\tR\brestores\x12\x1e\n" +
+	"\n" +
+	"freed_from\x18\xf9\x05 \x03(\tR\tfreedFrom\"8\n" +
 	"\x04Tree\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\tR\awithout\"\x9b\x05\n" +

@@ -3057,7 +3057,8 @@ type ServiceRecord struct {
 	FloorSeq       uint64 `protobuf:"varint,36,opt,name=floor_seq,json=floorSeq,proto3" json:"floor_seq,omitempty"`
 	FloorSettlesMs int64  `protobuf:"varint,37,opt,name=floor_settles_ms,json=floorSettlesMs,proto3" json:"floor_settles_ms,omitempty"`
 	// The fleet time of that thaw, until a builder has read the branch since. The floor follows the head until then too.
-	UnreadSinceMs int64 `protobuf:"varint,38,opt,name=unread_since_ms,json=unreadSinceMs,proto3" json:"unread_since_ms,omitempty"`
+	UnreadSinceMs int64          `protobuf:"varint,38,opt,name=unread_since_ms,json=unreadSinceMs,proto3" json:"unread_since_ms,omitempty"`
+	DroppedHolds  []*DroppedHold `protobuf:"bytes,760,rep,name=dropped_holds,json=droppedHolds,proto3" json:"dropped_holds,omitempty"`
 	// Set while the service gives out no goal, because decisions about it may have been lost.
 	Loss *Loss `protobuf:"bytes,580,opt,name=loss,proto3" json:"loss,omitempty"`
 	// Successes of the last stage that are kept for their age, oldest first.
@@ -3330,6 +3331,13 @@ func (x *ServiceRecord) GetUnreadSinceMs() int64 {
 		return x.UnreadSinceMs
 	}
 	return 0
+}
+
+func (x *ServiceRecord) GetDroppedHolds() []*DroppedHold {
+	if x != nil {
+		return x.DroppedHolds
+	}
+	return nil
 }
 
 func (x *ServiceRecord) GetLoss() *Loss {
@@ -4665,6 +4673,61 @@ func (x *BeginRound) GetCoin() uint64 {
 	return 0
 }
 
+// A commit that was held when a force push dropped it. Until it is freed, any commit that brings its change back is held too.
+type DroppedHold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With id, subject, author, merged, merged_commits and hold_order.
+	Commit *Commit `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The commit that the branch had before it.
+	Before        string `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DroppedHold) Reset() {
+	*x = DroppedHold{}
+	mi := &file_log_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DroppedHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DroppedHold) ProtoMessage() {}
+
+func (x *DroppedHold) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DroppedHold.ProtoReflect.Descriptor instead.
+func (*DroppedHold) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *DroppedHold) GetCommit() *Commit {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *DroppedHold) GetBefore() string {
+	if x != nil {
+		return x.Before
+	}
+	return ""
+}
+
 type StartCanaryRound_Side struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the stable release.
@@ -4679,7 +4742,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4691,7 +4754,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4751,7 +4814,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +4826,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4843,7 +4906,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4855,7 +4918,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5192,7 +5255,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xb7\x11\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xf8\x11\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -5227,7 +5290,8 @@ const file_log_proto_rawDesc = "" +
 	"thawed_seq\x18# \x01(\x04R\tthawedSeq\x12\x1b\n" +
 	"\tfloor_seq\x18$ \x01(\x04R\bfloorSeq\x12(\n" +
 	"\x10floor_settles_ms\x18% \x01(\x03R\x0efloorSettlesMs\x12&\n" +
-	"\x0funread_since_ms\x18& \x01(\x03R\runreadSinceMs\x12'\n" +
+	"\x0funread_since_ms\x18& \x01(\x03R\runreadSinceMs\x12?\n" +
+	"\rdropped_holds\x18\xf8\x05 \x03(\v2\x19.fleetwave.v1.DroppedHoldR\fdroppedHolds\x12'\n" +
 	"\x04loss\x18\xc4\x04 \x01(\v2\x12.fleetwave.v1.LossR\x04loss\x12.\n" +
 	"\x04aged\x18\xc5\x04 \x03(\v2\x19.fleetwave.v1.AgedReleaseR\x04aged\x12K\n" +
 	"\vgave_way_ms\x18\xc6\x04 \x03(\v2*.fleetwave.v1.ServiceRecord.GaveWayMsEntryR\tgaveWayMs\x12,\n" +
@@ -5359,7 +5423,10 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"BeginRound\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x12\n" +
-	"\x04coin\x18\x02 \x01(\x06R\x04coinB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\x04coin\x18\x02 \x01(\x06R\x04coin\"S\n" +
+	"\vDroppedHold\x12,\n" +
+	"\x06commit\x18\x01 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\tR\x06beforeB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -5374,7 +5441,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -5414,193 +5481,196 @@ var file_log_proto_goTypes = []any{
 	(*KeyRecords)(nil),              // 35: fleetwave.v1.KeyRecords
 	(*FileChange)(nil),              // 36: fleetwave.v1.FileChange
 	(*BeginRound)(nil),              // 37: fleetwave.v1.BeginRound
-	nil,                             // 38: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 39: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 40: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 41: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 42: fleetwave.v1.CanaryRound.Side
-	nil,                             // 43: fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	nil,                             // 44: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 45: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 46: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 47: fleetwave.v1.Node
-	(*Goal)(nil),                    // 48: fleetwave.v1.Goal
-	(*MemberList)(nil),              // 49: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 50: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 51: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 52: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 53: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 54: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 55: fleetwave.v1.Keys
-	(*Service)(nil),                 // 56: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 57: fleetwave.v1.ServiceOrder
-	(*KeepRequest)(nil),             // 58: fleetwave.v1.KeepRequest
-	(*Secret)(nil),                  // 59: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 60: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 61: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 62: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 63: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 64: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 65: fleetwave.v1.RebuildRequest
-	(*CommitOrder)(nil),             // 66: fleetwave.v1.CommitOrder
-	(*PublishRequest)(nil),          // 67: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 68: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 69: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 70: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 71: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 72: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 73: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 74: fleetwave.v1.Done
-	(Role)(0),                       // 75: fleetwave.v1.Role
-	(*Selector)(nil),                // 76: fleetwave.v1.Selector
-	(Cause)(0),                      // 77: fleetwave.v1.Cause
-	(*Run)(nil),                     // 78: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 79: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 80: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 81: fleetwave.v1.Access
-	(*Rollout)(nil),                 // 82: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 83: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 84: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 85: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 86: fleetwave.v1.Incident
-	(*Release)(nil),                 // 87: fleetwave.v1.Release
-	(*Proposal)(nil),                // 88: fleetwave.v1.Proposal
-	(CanaryRun_Result)(0),           // 89: fleetwave.v1.CanaryRun.Result
+	(*DroppedHold)(nil),             // 38: fleetwave.v1.DroppedHold
+	nil,                             // 39: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 40: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 41: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 42: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 43: fleetwave.v1.CanaryRound.Side
+	nil,                             // 44: fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	nil,                             // 45: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 46: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 47: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 48: fleetwave.v1.Node
+	(*Goal)(nil),                    // 49: fleetwave.v1.Goal
+	(*MemberList)(nil),              // 50: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 51: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 52: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 53: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 54: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 55: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 56: fleetwave.v1.Keys
+	(*Service)(nil),                 // 57: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 58: fleetwave.v1.ServiceOrder
+	(*KeepRequest)(nil),             // 59: fleetwave.v1.KeepRequest
+	(*Secret)(nil),                  // 60: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 61: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 62: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 63: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 64: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 65: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 66: fleetwave.v1.RebuildRequest
+	(*CommitOrder)(nil),             // 67: fleetwave.v1.CommitOrder
+	(*PublishRequest)(nil),          // 68: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 69: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 70: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 71: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 72: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 73: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 74: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 75: fleetwave.v1.Done
+	(Role)(0),                       // 76: fleetwave.v1.Role
+	(*Selector)(nil),                // 77: fleetwave.v1.Selector
+	(Cause)(0),                      // 78: fleetwave.v1.Cause
+	(*Run)(nil),                     // 79: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 80: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 81: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 82: fleetwave.v1.Access
+	(*Rollout)(nil),                 // 83: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 84: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 85: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 86: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 87: fleetwave.v1.Incident
+	(*Release)(nil),                 // 88: fleetwave.v1.Release
+	(*Proposal)(nil),                // 89: fleetwave.v1.Proposal
+	(CanaryRun_Result)(0),           // 90: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	45,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	45,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	46,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	47,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	46,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	46,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	47,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	48,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
-	48,  // 5: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	49,  // 5: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
 	2,   // 6: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	49,  // 7: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	50,  // 7: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 8: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	47,  // 9: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	47,  // 10: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	50,  // 11: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	48,  // 9: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	48,  // 10: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	51,  // 11: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 12: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	51,  // 13: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	52,  // 14: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	53,  // 15: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	54,  // 16: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	55,  // 17: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	56,  // 18: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	57,  // 19: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	57,  // 20: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	57,  // 21: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	58,  // 22: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	59,  // 23: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	60,  // 24: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	61,  // 25: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	52,  // 13: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	53,  // 14: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	54,  // 15: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	55,  // 16: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	56,  // 17: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	57,  // 18: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	58,  // 19: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	58,  // 20: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	58,  // 21: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	59,  // 22: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	60,  // 23: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	61,  // 24: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	62,  // 25: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 26: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	62,  // 27: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	63,  // 28: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	64,  // 29: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	63,  // 27: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	64,  // 28: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	65,  // 29: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	8,   // 30: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
 	8,   // 31: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	65,  // 32: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	66,  // 33: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
-	66,  // 34: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	66,  // 32: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	67,  // 33: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	67,  // 34: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
 	37,  // 35: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	67,  // 36: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	68,  // 36: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
 	13,  // 37: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	68,  // 38: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	69,  // 38: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
 	26,  // 39: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	69,  // 40: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	70,  // 40: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	9,   // 41: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	10,  // 42: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	11,  // 43: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
 	14,  // 44: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
 	13,  // 45: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	70,  // 46: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	71,  // 47: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	72,  // 48: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	71,  // 46: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	72,  // 47: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	73,  // 48: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	15,  // 49: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
 	16,  // 50: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
 	17,  // 51: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	47,  // 52: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	73,  // 53: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	48,  // 52: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	74,  // 53: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
 	29,  // 54: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	74,  // 55: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	74,  // 56: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	75,  // 55: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	75,  // 56: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
 	12,  // 57: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	47,  // 58: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	49,  // 59: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	48,  // 58: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	50,  // 59: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
 	4,   // 60: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	47,  // 61: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	75,  // 62: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	45,  // 63: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	76,  // 64: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	38,  // 65: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	45,  // 66: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	39,  // 67: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	77,  // 68: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	40,  // 69: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	41,  // 70: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	48,  // 61: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	76,  // 62: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	46,  // 63: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	77,  // 64: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	39,  // 65: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	46,  // 66: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	40,  // 67: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	78,  // 68: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	41,  // 69: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	42,  // 70: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
 	16,  // 71: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	42,  // 72: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	45,  // 73: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	45,  // 74: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	78,  // 75: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	79,  // 76: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	43,  // 72: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	46,  // 73: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	46,  // 74: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	79,  // 75: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	80,  // 76: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
 	0,   // 77: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	45,  // 78: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	47,  // 79: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	46,  // 78: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	48,  // 79: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
 	5,   // 80: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	49,  // 81: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	50,  // 81: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
 	22,  // 82: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
 	34,  // 83: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	80,  // 84: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	80,  // 85: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	59,  // 86: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	81,  // 87: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	81,  // 84: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	81,  // 85: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	60,  // 86: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	82,  // 87: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
 	7,   // 88: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
 	35,  // 89: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	56,  // 90: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	48,  // 91: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	82,  // 92: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	83,  // 93: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	62,  // 94: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	57,  // 90: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	49,  // 91: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	83,  // 92: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	84,  // 93: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	63,  // 94: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
 	33,  // 95: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	84,  // 96: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	85,  // 96: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
 	8,   // 97: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	23,  // 98: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	24,  // 99: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	43,  // 100: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	32,  // 101: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	20,  // 102: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	31,  // 103: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	19,  // 104: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	85,  // 105: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18,  // 106: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	86,  // 107: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	30,  // 108: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	27,  // 109: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	25,  // 110: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	36,  // 111: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	87,  // 112: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	88,  // 113: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	44,  // 114: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	88,  // 115: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	87,  // 116: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 117: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	87,  // 118: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	87,  // 119: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	45,  // 120: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	85,  // 121: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	86,  // 122: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	77,  // 123: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	45,  // 124: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	89,  // 125: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	85,  // 126: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	87,  // 127: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	128, // [128:128] is the sub-list for method output_type
-	128, // [128:128] is the sub-list for method input_type
-	128, // [128:128] is the sub-list for extension type_name
-	128, // [128:128] is the sub-list for extension extendee
-	0,   // [0:128] is the sub-list for field type_name
+	38,  // 98: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	23,  // 99: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	24,  // 100: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	44,  // 101: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	32,  // 102: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	20,  // 103: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	31,  // 104: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	19,  // 105: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	86,  // 106: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18,  // 107: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	87,  // 108: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	30,  // 109: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	27,  // 110: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	25,  // 111: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	36,  // 112: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	88,  // 113: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	89,  // 114: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	45,  // 115: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	89,  // 116: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	88,  // 117: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 118: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	88,  // 119: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	88,  // 120: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	46,  // 121: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	86,  // 122: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	87,  // 123: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	78,  // 124: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	46,  // 125: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	85,  // 126: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	90,  // 127: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	86,  // 128: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	88,  // 129: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	130, // [130:130] is the sub-list for method output_type
+	130, // [130:130] is the sub-list for method input_type
+	130, // [130:130] is the sub-list for extension type_name
+	130, // [130:130] is the sub-list for extension extendee
+	0,   // [0:130] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -5683,7 +5753,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
