@@ -1431,9 +1431,13 @@ type PendingSettings struct {
 	// The secrets whose newest version has been rejected. Applying the file does not bring those back.
 	RejectedSecrets []string `protobuf:"bytes,6,rep,name=rejected_secrets,json=rejectedSecrets,proto3" json:"rejected_secrets,omitempty"`
 	// The service is frozen.
-	Frozen        bool `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Frozen bool `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// The newest revision that will roll out by itself. Any later one waits for a build.
+	DueRevision uint32 `protobuf:"varint,8,opt,name=due_revision,json=dueRevision,proto3" json:"due_revision,omitempty"`
+	// The secrets whose newest version waits for the newest file, because the settings in use would give it to hosts that this file leaves out.
+	WithheldSecrets []string `protobuf:"bytes,9,rep,name=withheld_secrets,json=withheldSecrets,proto3" json:"withheld_secrets,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PendingSettings) Reset() {
@@ -1513,6 +1517,20 @@ func (x *PendingSettings) GetFrozen() bool {
 		return x.Frozen
 	}
 	return false
+}
+
+func (x *PendingSettings) GetDueRevision() uint32 {
+	if x != nil {
+		return x.DueRevision
+	}
+	return 0
+}
+
+func (x *PendingSettings) GetWithheldSecrets() []string {
+	if x != nil {
+		return x.WithheldSecrets
+	}
+	return nil
 }
 
 type ListServicesRequest struct {
@@ -7744,7 +7762,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\"\xe8\x01\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\"\xb6\x02\n" +
 	"\x0fPendingSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x18\n" +
 	"\achanges\x18\x02 \x03(\tR\achanges\x12%\n" +
@@ -7752,7 +7770,9 @@ const file_control_proto_rawDesc = "" +
 	"\broll_out\x18\x04 \x01(\bR\arollOut\x12\x1a\n" +
 	"\brejected\x18\x05 \x03(\tR\brejected\x12)\n" +
 	"\x10rejected_secrets\x18\x06 \x03(\tR\x0frejectedSecrets\x12\x16\n" +
-	"\x06frozen\x18\a \x01(\bR\x06frozen\"\x15\n" +
+	"\x06frozen\x18\a \x01(\bR\x06frozen\x12!\n" +
+	"\fdue_revision\x18\b \x01(\rR\vdueRevision\x12)\n" +
+	"\x10withheld_secrets\x18\t \x03(\tR\x0fwithheldSecrets\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
 	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\xe3\x01\n" +
