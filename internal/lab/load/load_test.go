@@ -29,6 +29,7 @@ func TestASmallFleetOutlivesItsFaults(t *testing.T) {
 	}
 	result, err := Run(t.Context(), Config{
 		Hosts: 80, Watchers: 5, RoundTrip: 2 * time.Millisecond, Bake: 200 * time.Millisecond, Outage: 4 * time.Second,
+		Plain:     true, // With a low priority, relays and hosts would yield to every other test.
 		Phases:    []string{"reconnect", "frozen", "partition", "leaderless"},
 		Fleetwave: binary, Dir: t.TempDir(), Logs: t.TempDir(), Progress: t.Output(),
 	})
