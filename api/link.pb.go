@@ -68,6 +68,8 @@ const (
 	Fact_KIND_PREPARING Fact_Kind = 18
 	// The host has nothing healthy and cannot fetch its build. This release is its last good one, and the goal does not name it.
 	Fact_KIND_LEFT_BEHIND Fact_Kind = 19
+	// There is no subject. A program has the traffic, and the host cannot tell whether it is healthy.
+	Fact_KIND_UNCHECKED Fact_Kind = 20
 	// There is no subject. In the last day, a program was killed here because it had not exited by the end of its drain.
 	Fact_KIND_KILLED Fact_Kind = 620
 	// There is no subject. A program with data has outlasted its drain, and the host waits for it to exit.
@@ -107,6 +109,7 @@ var (
 		17:  "KIND_WENT_DOWN_TWICE",
 		18:  "KIND_PREPARING",
 		19:  "KIND_LEFT_BEHIND",
+		20:  "KIND_UNCHECKED",
 		620: "KIND_KILLED",
 		621: "KIND_AWAITS_EXIT",
 		622: "KIND_DRAINING",
@@ -137,6 +140,7 @@ var (
 		"KIND_WENT_DOWN_TWICE":      17,
 		"KIND_PREPARING":            18,
 		"KIND_LEFT_BEHIND":          19,
+		"KIND_UNCHECKED":            20,
 		"KIND_KILLED":               620,
 		"KIND_AWAITS_EXIT":          621,
 		"KIND_DRAINING":             622,
@@ -2427,11 +2431,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xd0\x05\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xe4\x05\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xea\x04\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xfe\x04\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2454,7 +2458,8 @@ const file_link_proto_rawDesc = "" +
 	"\x10KIND_FAILS_ALONE\x10\x10\x1a\x02\b\x01\x12\x18\n" +
 	"\x14KIND_WENT_DOWN_TWICE\x10\x11\x12\x12\n" +
 	"\x0eKIND_PREPARING\x10\x12\x12\x14\n" +
-	"\x10KIND_LEFT_BEHIND\x10\x13\x12\x10\n" +
+	"\x10KIND_LEFT_BEHIND\x10\x13\x12\x12\n" +
+	"\x0eKIND_UNCHECKED\x10\x14\x12\x10\n" +
 	"\vKIND_KILLED\x10\xec\x04\x12\x15\n" +
 	"\x10KIND_AWAITS_EXIT\x10\xed\x04\x12\x12\n" +
 	"\rKIND_DRAINING\x10\xee\x04\x12\x1b\n" +

@@ -172,6 +172,7 @@ type Command struct {
 	//	*Command_EndCanaryRound
 	//	*Command_LetSwitch
 	//	*Command_IgnoreHosts
+	//	*Command_NarrowRecall
 	//	*Command_Leave
 	//	*Command_Approve
 	//	*Command_EnterStage
@@ -859,6 +860,15 @@ func (x *Command) GetIgnoreHosts() []byte {
 	return nil
 }
 
+func (x *Command) GetNarrowRecall() *Recall {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_NarrowRecall); ok {
+			return x.NarrowRecall
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetLeave() *Node {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Leave); ok {
@@ -1163,6 +1173,11 @@ type Command_IgnoreHosts struct {
 	IgnoreHosts []byte `protobuf:"bytes,161,opt,name=ignore_hosts,json=ignoreHosts,proto3,oneof"`
 }
 
+type Command_NarrowRecall struct {
+	// Hosts are back from a rollback. This has the recall's rollout and release, and the hosts that are not.
+	NarrowRecall *Recall `protobuf:"bytes,163,opt,name=narrow_recall,json=narrowRecall,proto3,oneof"`
+}
+
 type Command_Leave struct {
 	// A host retires itself. This is its name and its key.
 	Leave *Node `protobuf:"bytes,162,opt,name=leave,proto3,oneof"`
@@ -1306,6 +1321,8 @@ func (*Command_EndCanaryRound) isCommand_Kind() {}
 func (*Command_LetSwitch) isCommand_Kind() {}
 
 func (*Command_IgnoreHosts) isCommand_Kind() {}
+
+func (*Command_NarrowRecall) isCommand_Kind() {}
 
 func (*Command_Leave) isCommand_Kind() {}
 
@@ -4071,7 +4088,7 @@ type Recall struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Release string                 `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
-	// The hosts that had been told to run it.
+	// The hosts that had been told to run it, and are not known to have come back.
 	Hosts []byte `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// The rollback deadline.
 	DueFleetMs int64 `protobuf:"varint,4,opt,name=due_fleet_ms,json=dueFleetMs,proto3" json:"due_fleet_ms,omitempty"`
@@ -4973,7 +4990,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xac\"\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xea\"\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -5063,7 +5080,8 @@ const file_log_proto_rawDesc = "" +
 	"\x10end_canary_round\x18g \x01(\v2\x1c.fleetwave.v1.EndCanaryRoundH\x00R\x0eendCanaryRound\x12 \n" +
 	"\n" +
 	"let_switch\x18\xa0\x01 \x01(\fH\x00R\tletSwitch\x12$\n" +
-	"\fignore_hosts\x18\xa1\x01 \x01(\fH\x00R\vignoreHosts\x12+\n" +
+	"\fignore_hosts\x18\xa1\x01 \x01(\fH\x00R\vignoreHosts\x12<\n" +
+	"\rnarrow_recall\x18\xa3\x01 \x01(\v2\x14.fleetwave.v1.RecallH\x00R\fnarrowRecall\x12+\n" +
 	"\x05leave\x18\xa2\x01 \x01(\v2\x12.fleetwave.v1.NodeH\x00R\x05leave\x129\n" +
 	"\aapprove\x18\xaa\x01 \x01(\v2\x1c.fleetwave.v1.ApproveRequestH\x00R\aapprove\x12<\n" +
 	"\venter_stage\x18\xab\x01 \x01(\v2\x18.fleetwave.v1.EnterStageH\x00R\n" +
@@ -5588,89 +5606,90 @@ var file_log_proto_depIdxs = []int32{
 	15,  // 49: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
 	16,  // 50: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
 	17,  // 51: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	48,  // 52: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	74,  // 53: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	29,  // 54: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	75,  // 55: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	75,  // 56: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	12,  // 57: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	48,  // 58: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	50,  // 59: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 60: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	48,  // 61: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	76,  // 62: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	46,  // 63: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	77,  // 64: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	39,  // 65: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	46,  // 66: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	40,  // 67: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	78,  // 68: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	41,  // 69: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	42,  // 70: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	16,  // 71: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	43,  // 72: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	46,  // 73: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	46,  // 74: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	79,  // 75: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	80,  // 76: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 77: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	46,  // 78: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	48,  // 79: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 80: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	50,  // 81: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	22,  // 82: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	34,  // 83: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	81,  // 84: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	81,  // 85: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	60,  // 86: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	82,  // 87: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 88: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	35,  // 89: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	57,  // 90: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	49,  // 91: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	83,  // 92: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	84,  // 93: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	63,  // 94: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	33,  // 95: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	85,  // 96: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 97: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	38,  // 98: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	23,  // 99: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	24,  // 100: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	44,  // 101: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	32,  // 102: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	20,  // 103: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	31,  // 104: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	19,  // 105: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	86,  // 106: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18,  // 107: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	87,  // 108: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	30,  // 109: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	27,  // 110: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	25,  // 111: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	36,  // 112: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	88,  // 113: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	89,  // 114: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	45,  // 115: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	89,  // 116: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	88,  // 117: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 118: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	88,  // 119: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	88,  // 120: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	46,  // 121: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	86,  // 122: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	87,  // 123: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	78,  // 124: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	46,  // 125: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	85,  // 126: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	90,  // 127: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	86,  // 128: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	88,  // 129: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	130, // [130:130] is the sub-list for method output_type
-	130, // [130:130] is the sub-list for method input_type
-	130, // [130:130] is the sub-list for extension type_name
-	130, // [130:130] is the sub-list for extension extendee
-	0,   // [0:130] is the sub-list for field type_name
+	31,  // 52: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	48,  // 53: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	74,  // 54: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	29,  // 55: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	75,  // 56: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	75,  // 57: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	12,  // 58: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	48,  // 59: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	50,  // 60: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 61: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	48,  // 62: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	76,  // 63: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	46,  // 64: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	77,  // 65: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	39,  // 66: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	46,  // 67: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	40,  // 68: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	78,  // 69: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	41,  // 70: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	42,  // 71: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	16,  // 72: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	43,  // 73: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	46,  // 74: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	46,  // 75: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	79,  // 76: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	80,  // 77: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 78: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	46,  // 79: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	48,  // 80: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 81: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	50,  // 82: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	22,  // 83: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	34,  // 84: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	81,  // 85: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	81,  // 86: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	60,  // 87: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	82,  // 88: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 89: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	35,  // 90: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	57,  // 91: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	49,  // 92: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	83,  // 93: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	84,  // 94: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	63,  // 95: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	33,  // 96: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	85,  // 97: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 98: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	38,  // 99: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	23,  // 100: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	24,  // 101: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	44,  // 102: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	32,  // 103: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	20,  // 104: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	31,  // 105: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	19,  // 106: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	86,  // 107: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18,  // 108: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	87,  // 109: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	30,  // 110: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	27,  // 111: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	25,  // 112: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	36,  // 113: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	88,  // 114: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	89,  // 115: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	45,  // 116: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	89,  // 117: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	88,  // 118: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 119: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	88,  // 120: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	88,  // 121: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	46,  // 122: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	86,  // 123: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	87,  // 124: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	78,  // 125: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	46,  // 126: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	85,  // 127: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	90,  // 128: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	86,  // 129: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	88,  // 130: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	131, // [131:131] is the sub-list for method output_type
+	131, // [131:131] is the sub-list for method input_type
+	131, // [131:131] is the sub-list for extension type_name
+	131, // [131:131] is the sub-list for extension extendee
+	0,   // [0:131] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -5738,6 +5757,7 @@ func file_log_proto_init() {
 		(*Command_EndCanaryRound)(nil),
 		(*Command_LetSwitch)(nil),
 		(*Command_IgnoreHosts)(nil),
+		(*Command_NarrowRecall)(nil),
 		(*Command_Leave)(nil),
 		(*Command_Approve)(nil),
 		(*Command_EnterStage)(nil),
