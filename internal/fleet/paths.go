@@ -86,23 +86,23 @@ func (e pathEntry) matches(file string, isFolder bool) bool {
 // reachesInto reports whether the entry names a folder, and goes on to something in it.
 func (e pathEntry) reachesInto(folder string) bool { return strings.HasPrefix(e.literal, folder+"/") }
 
-func checkPaths(entries []string) error {
+func checkPaths(key string, entries []string) error {
 	var problems []error
 	for _, entry := range entries {
 		pattern := strings.TrimPrefix(entry, "!")
 		switch {
 		case !filepath.IsLocal(pattern):
-			problems = append(problems, fmt.Errorf("source.paths has %q, and must have paths inside the repository", entry))
+			problems = append(problems, fmt.Errorf("%s has %q, and must have paths inside the repository", key, entry))
 		case !doublestar.ValidatePattern(pattern) || foreignSyntax.MatchString(pattern):
-			problems = append(problems, fmt.Errorf("source.paths has %q, which is not one pattern: "+
-				"put / between folders, and use only *, **, ?, [a-z] and {a,b}, or ? in place of an odd character", entry))
+			problems = append(problems, fmt.Errorf("%s has %q, which is not one pattern: "+
+				"put / between folders, and use only *, **, ?, [a-z] and {a,b}, or ? in place of an odd character", key, entry))
 		case strings.Count(pattern, "{")+strings.Count(pattern, "**") > maxChoices:
-			problems = append(problems, fmt.Errorf("source.paths has %q, with over %d of { and **: split it", entry, maxChoices))
+			problems = append(problems, fmt.Errorf("%s has %q, with over %d of { and **: split it", key, entry, maxChoices))
 		}
 	}
 	if p := ParsePaths(entries); p.includes && p.entries[0].excludes {
-		problems = append(problems, fmt.Errorf("source.paths begins with %q, which excludes nothing, since later entries override "+
-			"earlier ones: move it down or, to start from all files, put ** first", entries[0]))
+		problems = append(problems, fmt.Errorf("%s begins with %q, which excludes nothing, since later entries override "+
+			"earlier ones: move it down or, to start from all files, put ** first", key, entries[0]))
 	}
 	return errors.Join(problems...)
 }

@@ -24,7 +24,7 @@ func TestPathsCoverWhatTheirAuthorsMean(t *testing.T) {
 		{"docs/** !docs/**/*.json docs/api/spec.json", "docs/a docs/api/spec.json", "docs/api/other.json a"},
 	} {
 		entries := strings.Fields(c.paths)
-		if err := checkPaths(entries); err != nil {
+		if err := checkPaths("source.paths", entries); err != nil {
 			t.Error(err)
 		}
 		for want, files := range map[bool]string{true: c.covered, false: c.others} {
@@ -49,7 +49,7 @@ func TestPathsThatWouldMatchNothingAreRefused(t *testing.T) {
 		{"/app"}, {"../app"}, {""}, {"!"}, {`app\lib`}, {"^app/.*"}, {`.*\.py$`}, {"*.+(py|js)"}, {"app/{a,b"}, {"v[0-"}, {"[[:digit:]]"},
 		{"app, lib"}, {"*.{py, js}"}, {"v{1..3}"}, {"app\nlib"}, {":!docs"}, {"!docs", "app"}, {strings.Repeat("{a,b}", maxChoices+1)},
 	} {
-		if checkPaths(entries) == nil {
+		if checkPaths("source.paths", entries) == nil {
 			t.Errorf("%q is accepted", entries)
 		}
 	}

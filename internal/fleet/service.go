@@ -156,7 +156,7 @@ func CheckService(s *api.Service) error {
 		problems = append(problems, checkForge(src))
 		need(src.PushCredential == "" || filepath.IsAbs(src.PushCredential),
 			"source.push_credential must be the absolute path of a file on the builders, and not the secret itself")
-		problems = append(problems, checkPaths(src.Paths))
+		problems = append(problems, checkPaths("source.paths", src.Paths))
 		need(src.Platform == "" || imagePlatform.MatchString(src.Platform), "source.platform must be such as linux/arm64")
 	}
 

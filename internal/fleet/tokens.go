@@ -27,7 +27,7 @@ func CheckTokenRequest(r *api.CreateTokenRequest) error {
 	case NeedsOwnToken(r.Role) && r.Name == "":
 		return fmt.Errorf("each %s needs a token of its own: give --name, with the name under which it is to enrol", RoleName(r.Role))
 	}
-	return nil
+	return CheckSelector("--label", r.Labels)
 }
 
 // TokenRequestFor asks for the widest token with which a node can enrol, for a fleet that is made all at once and holds nothing of

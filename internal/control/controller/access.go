@@ -171,9 +171,9 @@ func (c *controller) handler() http.Handler {
 }
 
 func (c *controller) routes(maxRequestBytes int) *http.ServeMux {
-	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), rights.Enforce(caller))
+	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), wire.StrictJSON, rights.Enforce(caller))
 	mux := http.NewServeMux()
-	mux.Handle(apiconnect.NewControlHandler(control{c}, options))
+	mux.Handle(controlHandler(control{c}, options))
 	mux.Handle(apiconnect.NewStatusHandler(statusService{}, options, statusapi.Uncompressed))
 	mux.Handle(apiconnect.NewMembershipHandler(membership{c}, options))
 	mux.Handle(apiconnect.NewBuildingHandler(building{}, options))

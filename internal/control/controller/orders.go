@@ -51,6 +51,11 @@ func readItsRollout(t *term, result state.Result) (*api.Rollout, uint64, error) 
 
 func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (*api.ApplyServiceResponse, error) {
 	spec := cmp.Or(req.Service, &api.Service{})
+	complete := proto.CloneOf(spec)
+	fleet.FillDefaults(complete)
+	if err := fleet.CheckInput(complete); err != nil {
+		return nil, wire.Refusal(connect.CodeInvalidArgument, err)
+	}
 	answer, err := readUnconfirmed(ctx, func(t *term) (*api.ApplyServiceResponse, uint64, error) {
 		return replacedSettings(t.state, spec, req.Retry), 0, nil
 	})

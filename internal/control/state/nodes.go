@@ -224,6 +224,11 @@ func (s *State) setLimits(by string, limits *api.Limits) error {
 	rates := []float64{limits.GetHostMbit(), limits.GetWanMbit()}
 	for _, link := range limits.GetWanOverrides() {
 		rates = append(rates, link.Mbit)
+		// A cap that is stored already must not keep the others from being changed.
+		stored := slices.ContainsFunc(s.data.MemberList.GetLimits().GetWanOverrides(), func(l *api.WanLimit) bool { return proto.Equal(l, link) })
+		if err := cmp.Or(fleet.CheckName("region", link.RegionA), fleet.CheckName("region", link.RegionB)); err != nil && !stored {
+			return reject(Invalid, "%v", err)
+		}
 	}
 	if !(slices.Min(rates) >= 0) {
 		return reject(Invalid, "a limit must be a rate in Mbit/s, or 0 for none")

@@ -143,7 +143,7 @@ func Run(ctx context.Context, config Config) error {
 	defer server.Close()
 	mux := http.NewServeMux()
 	mux.Handle(apiconnect.NewHostHandler(hostAPI{services, lacks}, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes),
-		rights.Enforce(wire.Caller)))
+		wire.StrictJSON, rights.Enforce(wire.Caller)))
 	mux.Handle(goalcall.Handler((&diskMemory{dir: services, log: slog.New(slog.DiscardHandler)}).goal))
 	server.HTTP(mux)
 

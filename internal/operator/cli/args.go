@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // optionalCallTimeout bounds a call whose result the command can do without.
@@ -54,8 +56,10 @@ func parseSelector(pairs []string) (*api.Selector, error) {
 	s := &api.Selector{Labels: map[string]*api.Values{}}
 	for _, pair := range pairs {
 		key, values, ok := strings.Cut(pair, "=")
-		if !ok {
-			return nil, usageError("--label %s must be KEY=VALUE", pair)
+		noName := func(text string) bool { return fleet.CheckName("", text) != nil }
+		if !ok || noName(key) || slices.ContainsFunc(strings.Split(values, ","), noName) {
+			return nil, usageError("--label %s must be KEY=VALUE or KEY=VALUE,VALUE, in letters, digits and . _ @ -: "+
+				"repeat the flag for another label", pair)
 		}
 		s.Labels[key] = &api.Values{AnyOf: append(s.Labels[key].GetAnyOf(), strings.Split(values, ",")...)}
 	}

@@ -52,7 +52,7 @@ func Main() int {
 	defer stop()
 	stdout := &checkedOutput{file: os.Stdout}
 	a := &app{stdout: stdout, stderr: os.Stderr}
-	cmd, err := withStrictBuiltins(a.root()).ExecuteContextC(ctx)
+	cmd, err := a.commandFor(os.Args[1:]).ExecuteContextC(ctx)
 	if failure := stdout.failure.Load(); err == nil && failure != nil && a.givesOrder {
 		err = &exitError{ExitUnknown, fmt.Errorf("the order was carried out, but its answer could not be printed: %w", *failure)}
 	} else if err == nil && failure != nil {
@@ -90,6 +90,14 @@ func usageError(format string, args ...any) error {
 // Commands returns the tree of commands, from which their reference is generated.
 func Commands() *cobra.Command { return new(app).root() }
 
+// commandFor returns the tree of commands, ready to run a command line.
+func (a *app) commandFor(line []string) *cobra.Command {
+	root := withStrictBuiltins(a.root())
+	root.SetArgs(line)
+	root.PersistentPreRunE = func(c *cobra.Command, args []string) error { return checkCommandLine(c, line, args) }
+	return root
+}
+
 func (a *app) root() *cobra.Command {
 	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
@@ -123,7 +131,7 @@ func (a *app) root() *cobra.Command {
 		a.contextCommand(),
 		a.upgradeCommand(), a.limitsCommand(), a.keysCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand(),
 		a.keepCommand())
-	group("Run a node:", a.roleCommands()...)
+	group(nodeGroup, a.roleCommands()...)
 	root.AddCommand(a.versionCommand())
 	return root
 }

@@ -70,11 +70,8 @@ func (c *contexts) folder(name string) (string, error) {
 // findIdentity returns the folder of credentials. It tries --identity, --context, the environment and the current
 // context, in that order.
 func (a *app) findIdentity() (string, error) {
-	if a.identityDir != "" {
-		return a.identityDir, nil
-	}
-	if dir := os.Getenv(identityEnv); dir != "" && a.contextName == "" {
-		return dir, nil
+	if dir, err := a.namedFolder(); dir != "" || err != nil {
+		return dir, err
 	}
 	saved, err := loadContexts()
 	if err != nil {
@@ -85,6 +82,18 @@ func (a *app) findIdentity() (string, error) {
 	}
 	return "", errors.New(
 		"no credentials: give --identity FOLDER, set $" + identityEnv + ", or run `fleetwave login`")
+}
+
+// namedFolder returns the folder of credentials that --identity or the environment names. It is empty if a context is to be used.
+func (a *app) namedFolder() (string, error) {
+	dir, isSet := os.LookupEnv(identityEnv)
+	switch {
+	case a.identityDir != "" || a.contextName != "":
+		return a.identityDir, nil
+	case isSet && isBlank(dir):
+		return "", usageError("$%s is empty: name a folder, or unset it to use the current context", identityEnv)
+	}
+	return dir, nil
 }
 
 func completeContexts(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {

@@ -80,8 +80,8 @@ func (l *login) run(ctx context.Context, args []string) error {
 // chooseFolder returns where the credentials are to go. Once they are there, remember makes their context current, and
 // says where they are.
 func (l *login) chooseFolder() (dir string, remember func() (string, error), err error) {
-	if l.identityDir != "" {
-		return l.identityDir, func() (string, error) { return "The credentials are in " + l.identityDir + ".", nil }, nil
+	if dir, err := l.namedFolder(); dir != "" || err != nil {
+		return dir, func() (string, error) { return "The credentials are in " + dir + ".", nil }, err
 	}
 	saved, err := loadContexts()
 	if err != nil {

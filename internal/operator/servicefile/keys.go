@@ -96,7 +96,7 @@ func runFields(r *api.Run, startFirstStated *bool) fields {
 	return fields{
 		// Required, except in a container. A list of arguments, or a line. A line that needs a shell should begin with `exec`.
 		"command": command(&r.Command),
-		// Variables: a value, which every node can read, `{secret: NAME}` or `{secret_file: NAME}`.
+		// Variables: a value, which every node can read, `{secret: NAME}` or `{secret_file: NAME}`. In a value, `${PORT}`, `${PORT_NAME}` and `${DATA}` are replaced.
 		"env": func(v value) { r.Env, r.Secrets = environment(v) },
 		// A list of variables that differ on some hosts. The last match wins.
 		"overrides": sections(&r.Overrides, overrideFields),
@@ -122,9 +122,7 @@ func runFields(r *api.Run, startFirstStated *bool) fields {
 		// How long a program has to finish before it is killed. One with `data` or a `:rw` mount is waited for unless this is stated. Default: `30s`.
 		"drain": func(v value) { r.DrainMs, r.DrainStated = v.millis(1), true },
 		// Or `SIGINT`, `SIGQUIT`, `SIGHUP`, `SIGUSR1`, `SIGUSR2`, `SIGWINCH`, `SIGKILL`. Default: `SIGTERM`.
-		"stop_signal": func(v value) {
-			r.StopSignal = v.oneOf("SIGTERM", "SIGINT", "SIGQUIT", "SIGHUP", "SIGUSR1", "SIGUSR2", "SIGWINCH", "SIGKILL")
-		},
+		"stop_signal": func(v value) { r.StopSignal = v.oneOf(fleet.StopSignals...) },
 		// With `main`, only the command's own process gets the stop signal, and the others get it once that has exited. Default: `all`.
 		"stop_signal_to": func(v value) { r.SignalMainFirst = v.oneOf("all", "main") == "main" },
 		// How many old programs may be draining on a host. Beyond that, the oldest has its drain cut short. Default: 3.
@@ -150,7 +148,9 @@ func runFields(r *api.Run, startFirstStated *bool) fields {
 			r.Ports = map[string]*api.Port{}
 			for name, entry := range v.entries() {
 				r.Ports[name] = &api.Port{}
-				entry.fields(portFields(r.Ports[name]))
+				if !entry.isNull() { // The name alone asks for a free port.
+					entry.fields(portFields(r.Ports[name]))
+				}
 			}
 		},
 	}

@@ -86,7 +86,7 @@ func readService(v value) *api.Service {
 		v.note(v.line, "name is missing: give the service one")
 	} else if s.Name == fleet.AgentService {
 		v.note(v.lines["name"], "name %s is reserved for `fleetwave upgrade`: choose another", s.Name)
-	} else if err := fleet.CheckService(s); err != nil {
+	} else if err := errors.Join(fleet.CheckService(s), fleet.CheckInput(s)); err != nil {
 		for message := range strings.SplitSeq(err.Error(), "\n") {
 			v.note(v.lineOfSubject(message), "%s", message)
 		}

@@ -40,12 +40,7 @@ func windowFields(w *api.Window) fields {
 		// It closes at the next such time. Default: `00:00`.
 		"to": timeOfDay(&w.ToMinute),
 		// Such as `Europe/Paris`. Default: `UTC`.
-		"zone": func(v value) {
-			w.Zone = v.text()
-			if _, err := time.LoadLocation(w.Zone); err != nil || w.Zone == "Local" {
-				v.complain("is %q, and must be a time zone such as Europe/Paris", w.Zone)
-			}
-		},
+		"zone": text(&w.Zone),
 	}
 }
 

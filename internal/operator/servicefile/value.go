@@ -86,7 +86,9 @@ func (v value) complain(format string, args ...any) {
 func (v value) entries() iter.Seq2[string, value] {
 	return func(yield func(string, value) bool) {
 		if !v.isSection() {
-			if !v.isNull() {
+			if v.isNull() { // A template that has failed leaves this, and the section's defaults are seldom what was meant.
+				v.complain("has nothing under it: fill it in, or leave it out")
+			} else {
 				v.complain("must be a section, with a `key: value` on each line")
 			}
 			return

@@ -64,7 +64,7 @@ func (r *reader) documents(saved []byte) (documents []value) {
 	}
 
 	decoder := yaml.NewDecoder(bytes.NewReader(version12.ReplaceAll(text, []byte("%YAML 1.1"))))
-	expansion := &expansion{reader: r, room: maxExpandedBytes, open: map[*yaml.Node]bool{}}
+	expansion := &expansion{reader: r, room: maxExpandedBytes, open: map[*yaml.Node]bool{}, aliased: map[*yaml.Node]bool{}}
 	for len(r.problems) == 0 {
 		var document yaml.Node
 		if err := decoder.Decode(&document); err == io.EOF {
@@ -74,6 +74,7 @@ func (r *reader) documents(saved []byte) (documents []value) {
 		} else if root := (value{reader: r, node: expansion.expand(document.Content[0])}); !root.isNull() {
 			root.line = root.node.Line
 			documents = append(documents, root)
+			expansion.noteUnusedAnchors(&document)
 		}
 	}
 	return nil
@@ -129,8 +130,21 @@ func describeSpace(space string) string {
 // neither lines nor the text as it was written.
 type expansion struct {
 	*reader
-	room int                 // the bytes that are left of maxExpandedBytes
-	open map[*yaml.Node]bool // the nodes that are being written out
+	room    int                 // the bytes that are left of maxExpandedBytes
+	open    map[*yaml.Node]bool // the nodes that are being written out
+	aliased map[*yaml.Node]bool // the nodes that an alias has named
+}
+
+// noteUnusedAnchors finds the values that begin with &, which YAML takes for an anchor, together with the rest of that word.
+func (e *expansion) noteUnusedAnchors(node *yaml.Node) {
+	if node.Kind == yaml.ScalarNode && node.Anchor != "" && !e.aliased[node] && e.room >= 0 {
+		e.note(node.Line, "&%.60s is a YAML anchor that nothing uses: remove it, or put a value that starts with & in quotes", node.Anchor)
+	}
+	for i, child := range node.Content {
+		if isKey := node.Kind == yaml.MappingNode && i%2 == 0; !isKey {
+			e.noteUnusedAnchors(child)
+		}
+	}
 }
 
 var plainTags = []string{"!!str", "!!int", "!!float", "!!bool", "!!null", "!!timestamp", "!!merge", "!!map", "!!seq"}
@@ -148,6 +162,7 @@ func (e *expansion) expand(node *yaml.Node) *yaml.Node {
 			e.note(node.Line, "the alias *%s is inside its own anchor", node.Value)
 			return null
 		}
+		e.aliased[node.Alias] = true
 		return e.expand(node.Alias)
 	}
 

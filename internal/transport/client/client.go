@@ -240,6 +240,8 @@ func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyReq
 	switch {
 	case f.answered, f.code == connect.CodeUnimplemented, f.code == connect.CodeResourceExhausted:
 		f.err = errors.New(Message(err))
+	case f.code == connect.CodeInternal && !encodes(request):
+		f.code, f.refused, f.err = connect.CodeInvalidArgument, true, errors.New("some of the text is not UTF-8, so nothing was sent")
 	case ctx.Err() != nil:
 		f.code, f.err = connect.CodeUnavailable, fmt.Errorf("controller %s did not answer in time: %w",
 			to.Address, ctx.Err())
@@ -248,6 +250,12 @@ func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyReq
 			to.Address, errors.Unwrap(err))
 	}
 	return nil, f
+}
+
+// encodes reports whether a request can be sent. Only text that is not UTF-8 prevents that.
+func encodes(request connect.AnyRequest) bool {
+	_, err := proto.Marshal(request.Any().(proto.Message))
+	return err == nil
 }
 
 // ensureKey gives an order an idempotency key if it has none, and reports whether the message is an order.
