@@ -118,9 +118,6 @@ func TestUpgradeOneNodeAtATimeUnderLoad(t *testing.T) {
 	data := t.TempDir()
 	write(t, filepath.Join(data, "format-3"), "")
 	expectFailure(t, fleet.Command("store", "--data", data), "run the newer Fleetwave again")
-	data = t.TempDir()
-	write(t, filepath.Join(data, "witness"), "")
-	expectFailure(t, fleet.Command("store", "--data", data), "has format 1, which this version cannot read")
 }
 
 func TestRotateTheKeysUnderLoad(t *testing.T) {

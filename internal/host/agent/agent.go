@@ -4,8 +4,7 @@
 //
 // In the agent's data folder, builds/ is the cache, and memory leads to the builds that are assembled in memory.
 // services/NAME/ holds what the host remembers about a service, its
-// encrypted secrets, its supervisor's socket and its programs' log. users/ says which service has which user, and holds
-// their home folders. volumes/NAME leads to the folders that a service names in run.data, which are never removed.
+// encrypted secrets, its supervisor's socket and its programs' log. users/ and volumes/ are described in package volume.
 // ports/ says which service has which fixed ports. agents/ holds the agents that upgrades have brought.
 package agent
 
@@ -34,6 +33,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+	"github.com/fleetwave/fleetwave/internal/host/volume"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
@@ -47,9 +47,7 @@ const (
 	buildsDir   = "builds"
 	memoryName  = "memory"
 	servicesDir = "services"
-	usersDir    = "users"
 	portsDir    = "ports"
-	volumesDir  = "volumes"
 	lockName    = "agent.lock"
 
 	defaultLogBytes = 64 << 10
@@ -180,14 +178,9 @@ func Run(ctx context.Context, config Config) error {
 		Metrics:  config.Metrics,
 		Progress: config.Progress,
 	}
-	if os.Geteuid() == 0 {
-		host.UsersDir = filepath.Join(dir, usersDir)
-	}
-	host.VolumeLinksDir = filepath.Join(dir, volumesDir)
-	if config.VolumesDir != "" {
-		if host.VolumesDir, err = filepath.Abs(config.VolumesDir); err != nil {
-			return err
-		}
+	host.UsersDir = volume.UsersDir(dir)
+	if host.Volumes, err = newKeeper(dir, config); err != nil {
+		return err
 	}
 
 	group, running := errgroup.WithContext(ctx)

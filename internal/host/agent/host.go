@@ -9,14 +9,15 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"path/filepath"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/hostdriver"
+	"github.com/fleetwave/fleetwave/internal/host/volume"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
@@ -43,10 +44,10 @@ type Host struct {
 	UsersDir string
 	// PortsDir has the table of ports. If it is empty, programs are not kept from each other's.
 	PortsDir string
-	// VolumeLinksDir leads to a folder for each service whose run.data is a name and not a path. New ones are made in VolumesDir, if that is set.
-	VolumeLinksDir, VolumesDir string
-	Log                        *slog.Logger
-	Metrics                    *metrics.Registry // may be nil
+	// Volumes has the services' lasting folders. It may be nil if no real program is run.
+	Volumes *volume.Keeper
+	Log     *slog.Logger
+	Metrics *metrics.Registry // may be nil
 	// Progress, if set, is called each time that the control loop has turned, which is every few seconds at least. It must not block.
 	Progress func()
 	// HearsLeader, if set, is kept up to date with whether the host's relay hears a leader.
@@ -88,6 +89,8 @@ type loop struct {
 	renewing atomic.Bool
 	// noted is closed once the last note has been written.
 	noted chan struct{}
+	// folders has what was last found for each service. That is for the release which it starts next.
+	folders map[string]volume.Folders
 }
 
 // Run follows the goals that the relays bring, until the context ends. It leaves the programs running.
@@ -98,14 +101,19 @@ func (h Host) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("reading what this host was running: %w", err)
 	}
-	l := &loop{Host: h, ctx: ctx, inbox: make(chan func(), inboxSize)}
+	l := &loop{Host: h, ctx: ctx, inbox: make(chan func(), inboxSize), folders: map[string]volume.Folders{}}
 	l.secrets = newSecretStore(ctx, h.Identity, h.SecretsDir, func() { l.post(func() { l.driver.BuildsChanged() }) })
 	machine, _ := os.Hostname() // It is only for people to read.
-	l.driver = hostdriver.New(hostdriver.Config{
+	config := hostdriver.Config{
 		Env: l, Identity: h.Identity, Builds: h.Payload, Secrets: l.secrets, Renew: l.renew, Log: h.Log,
 		Entropy: cryptorand.Reader, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Processor: runtime.GOARCH, Version: h.Version, Run: rand.Uint64(), Machine: machine,
-	}, memories)
+	}
+	if h.Volumes != nil {
+		config.FindFolders = l.findFolders
+		go func() { l.warnUnrecorded(h.Volumes.AdoptAll()) }()
+	}
+	l.driver = hostdriver.New(config, memories)
 	h.Metrics.AddRole(l.measure)
 
 	timer := time.NewTimer(0)
@@ -172,8 +180,12 @@ func (l *loop) Verify(build string, done func(ended time.Duration, err error)) {
 }
 
 func (l *loop) ConnectSupervisor(service string, changed func(*api.SupervisorState)) Supervisor {
-	supervisor := l.Supervisor(l.ctx, service, func(state *api.SupervisorState) { l.post(func() { changed(state) }) })
-	return localSupervisor{Supervisor: supervisor, host: &l.Host, secrets: l.secrets, service: service}
+	var adoption sync.Once
+	supervisor := l.Supervisor(l.ctx, service, func(state *api.SupervisorState) {
+		adoption.Do(func() { l.adoptFolders(service, state.Programs) })
+		l.post(func() { changed(state) })
+	})
+	return localSupervisor{Supervisor: supervisor, host: &l.Host, secrets: l.secrets, folders: l.folders, service: service}
 }
 
 // A localSupervisor adds to each start what only this machine knows: the build's folder, the address and the environment.
@@ -181,6 +193,7 @@ type localSupervisor struct {
 	Supervisor
 	host    *Host
 	secrets *secretStore
+	folders map[string]volume.Folders
 	service string
 }
 
@@ -195,10 +208,8 @@ func (s localSupervisor) Send(order *api.SupervisorOrder) {
 				start.PortListens[name] = s.bound(port.Listen)
 			}
 		}
-		start.DataDir = run.GetData()
-		if start.DataDir != "" && !filepath.IsAbs(start.DataDir) {
-			start.DataDir, start.VolumesDir = filepath.Join(s.host.VolumeLinksDir, s.service, start.DataDir), s.host.VolumesDir
-		}
+		found := s.folders[s.service]
+		start.DataDir, start.DataUserFile, start.HomeDir = found.Data, found.DataUserFile, found.Home
 		start.UsersDir, start.PortsDir = s.host.UsersDir, s.host.PortsDir
 		var secrets map[string]*api.SecretRef
 		start.Env, secrets = fleet.Variables(run, me)

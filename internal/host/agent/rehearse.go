@@ -3,24 +3,22 @@ package agent
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor"
+	"github.com/fleetwave/fleetwave/internal/host/volume"
 )
 
 // Supervisors are replaced only after an upgrade has ended, so no bake shows whether a new agent can run programs.
 
 // rehearsal keeps its folder among the binaries, where an agent of any version removes what it does not need.
 func (u *upgrader) rehearsal() supervisor.Rehearsal {
-	r := supervisor.Rehearsal{Dir: filepath.Join(string(u.folder), "rehearsal"), Program: u.folder.Binary(u.self.binary.SHA256)}
-	if os.Geteuid() == 0 {
-		r.UsersDir = filepath.Join(u.dataDir, usersDir)
+	return supervisor.Rehearsal{
+		Dir: filepath.Join(string(u.folder), "rehearsal"), Program: u.folder.Binary(u.self.binary.SHA256), UsersDir: volume.UsersDir(u.dataDir),
 	}
-	return r
 }
 
 // rehearse returns an error if this agent cannot run a program here, both before and after the agent that it replaces has done so.

@@ -70,6 +70,7 @@ func (a *Agent) addService(name string, memory *api.HostMemory, goal *api.Goal) 
 	s.machine = reconcile.New(a.Env.Now(), reconcile.Config{
 		Host: a.Identity.Node(), ProofKey: a.Identity.ProofKey(), Nonce: a.newNonce, Holding: a.Builds.Holding,
 		MissingSecret: func(refs []*api.SecretRef) error { return a.Secrets.Missing(name, refs) },
+		KeepsFolders:  a.FindFolders != nil && name != fleet.AgentService,
 	}, memory, goal)
 	s.supervisor = a.Env.ConnectSupervisor(name, func(state *api.SupervisorState) {
 		if s.supervisorVersion = ""; state.Version != 0 {
@@ -157,6 +158,8 @@ func (a *Agent) carryOut(s *service, action reconcile.Action) {
 		a.Env.Note(s.name, action.Note)
 	case action.Verify != "":
 		a.verify(s, action.Verify)
+	case action.FindFolders != nil:
+		a.FindFolders(s.name, *action.FindFolders, func(err error) { s.touch().FoundFolders(a.Env.Now(), err) })
 	case action.Order != nil:
 		if action.Order.Order != nil { // An order with nothing in it is only a ping.
 			level = slog.LevelInfo

@@ -87,6 +87,9 @@ func (m *Machine) start() {
 	if m.awaitsExit(r) {
 		return
 	}
+	if m.folderTrouble(r) != nil && !m.hasFolders(r) {
+		return // The build is not verified again and again meanwhile.
+	}
 
 	// The host asks for the permit while it verifies the build. A verification that expires during the wait is repeated
 	// only once there is a permit, because a host that is cut off would otherwise read its disk for ever.
@@ -104,7 +107,7 @@ func (m *Machine) start() {
 	if m.hasUncountedFailure(r) {
 		return // Counting the last failure may make the host give up on the release.
 	}
-	if m.mustSaveRunning(r) {
+	if !m.hasFolders(r) || m.mustSaveRunning(r) {
 		return
 	}
 
@@ -116,6 +119,7 @@ func (m *Machine) start() {
 	}
 
 	m.forgetVerification(c)
+	m.folders = folderSearch{}
 	m.lastProgram = max(m.lastProgram+1, uint64(m.now))
 	m.lastStarted, m.hostLoss.startsBy = r.Build, 0
 	why := m.reason()

@@ -45,6 +45,8 @@ type Config struct {
 	// MissingSecret says, without blocking, why the host lacks one of these secrets, or returns nil if it has them all.
 	// Call Step when its answers change.
 	MissingSecret func([]*api.SecretRef) error
+	// KeepsFolders says that the driver answers FindFolders. A simulated host has no folders.
+	KeepsFolders bool
 }
 
 // Holding is the state of one build on the host's disk.
@@ -65,6 +67,8 @@ type Action struct {
 	Note *api.HostMemory
 	// Verify names a build to read back from disk and check. Answer with Verified.
 	Verify string
+	// FindFolders is answered with FoundFolders.
+	FindFolders *FindFolders
 	// Order is for the supervisor. Answer with Supervisor. The driver adds the folder, address and environment to a
 	// start.
 	Order *api.SupervisorOrder
@@ -86,7 +90,8 @@ type Machine struct {
 	*failures
 	*permits
 	*prover
-	turn turn
+	turn    turn
+	folders folderSearch
 
 	// The choice of the last step.
 	want          *api.Release // what the host should be running; nil for nothing

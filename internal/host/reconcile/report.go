@@ -76,7 +76,8 @@ func (m *Machine) blocked() bool {
 		return false
 	}
 	held := m.Holding(m.want.Build)
-	return m.blockedStarts >= MaxTries || m.supervisor.GetExiting() || m.isUnsavedCandidate(m.want) || !held.Whole && held.Trouble != nil
+	return m.blockedStarts >= MaxTries || m.supervisor.GetExiting() || m.isUnsavedCandidate(m.want) ||
+		!held.Whole && held.Trouble != nil || m.folderTrouble(m.want) != nil
 }
 
 // trouble says why the host is not healthy on its goal, or recently was not. It gives the most important reason.
@@ -99,6 +100,8 @@ func (m *Machine) trouble() string {
 		return cmp.Or(m.fetchTrouble(), fmt.Sprintf("restarted %s: it %s", name(release), m.record(release).LastFailure))
 	case runs(serving, release) && serving.Healthy:
 		return m.fetchTrouble()
+	case m.folderTrouble(m.want) != nil:
+		return m.folderTrouble(m.want).Error()
 	case m.withoutPermit:
 		return "no permit can be had; starting the last good build"
 	case m.keepsRolledBack():

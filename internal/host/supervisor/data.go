@@ -1,8 +1,6 @@
 package supervisor
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,36 +9,24 @@ import (
 	"syscall"
 
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+	"github.com/fleetwave/fleetwave/internal/host/volume"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
-// prepareData makes the folder of run.data, and sees that it belongs to the program's user, who must have been chosen.
-func (p *program) prepareData() (err error) {
-	dir := p.order.GetDataDir()
-	if dir == "" {
+// prepareData gives the folder of run.data to the program's user, who must have been chosen. Only the agent makes such a folder.
+func (p *program) prepareData() error {
+	if p.order.GetDataDir() == "" {
 		return nil
 	}
-	if !filepath.IsAbs(p.run.GetData()) {
-		if dir, err = findVolume(dir, p.order.GetVolumesDir()); err != nil {
-			return err
-		}
-	}
-	p.template.filledIn["DATA"] = dir
-	p.template.Shared = append(p.template.Shared, dir)
-	if filepath.IsAbs(p.run.GetData()) {
-		parent, err := contain.FollowTrustedLinks(filepath.Dir(dir))
-		if err != nil {
-			return err
-		}
-		dir = filepath.Join(parent, filepath.Base(dir))
-		// Even a folder that is refused may have files from an earlier version.
-		if err := cmp.Or(keepFromPurge(dir), refuseSwept(dir), refuseSwept(p.order.GetDataDir())); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(atomicfile.MkdirAll(filepath.Dir(dir), 0o755), atomicfile.MkdirAll(dir, 0o700)); err != nil {
+	parent, err := contain.FollowTrustedLinks(filepath.Dir(p.order.DataDir))
+	if err != nil {
 		return err
 	}
+	dir := filepath.Join(parent, filepath.Base(p.order.DataDir))
+	if p.template.filledIn["DATA"] = dir; filepath.IsAbs(p.run.GetData()) {
+		p.template.filledIn["DATA"] = p.run.Data
+	}
+	p.template.Shared = append(p.template.Shared, p.template.filledIn["DATA"])
 	info, err := os.Lstat(dir)
 	if err != nil {
 		return err
@@ -48,49 +34,62 @@ func (p *program) prepareData() (err error) {
 	if !info.IsDir() {
 		return fmt.Errorf("%s is a link or a file: name the folder itself", dir)
 	}
-	owner, user := ownerOf(info), p.template.uid()
+	if os.Geteuid() != 0 {
+		return nil
+	}
 	if err := undoHandOver(dir, info); err != nil {
 		return err
 	}
-	switch {
-	case owner == user || os.Geteuid() != 0:
-		return nil
-	case p.template.Container != nil && user == p.template.Container.FirstID && sameBlock(owner, user):
-		return nil // The container's root has given the folder to another of the image's users, as many entry points do.
-	case filepath.IsAbs(p.run.GetData()) && !sameBlock(owner, user) && !isEmpty(dir):
-		// A slip in the service file must not hand over a folder that others depend on.
-		return fmt.Errorf("%s has files, and belongs to another user: if they are this service's, run `chown -R %d %[1]s`", dir, user)
+	// A folder that stays root's and has files may be one that the whole machine uses.
+	machines := p.template.uid() == 0 && ownerOf(info) == 0 && !volume.IsEmpty(dir) || info.Mode()&fs.ModeSticky != 0
+	if err := p.takeOver(dir, ownerOf(info)); err != nil || machines || info.Mode()&0o007 == 0 {
+		return err
 	}
-	group := os.Getegid()
+	_ = os.Chmod(dir, info.Mode()&^0o007) // Some file systems have no modes, and a disk may have become read-only.
+	return nil
+}
+
+// takeOver hands a folder's files to the program's user, if the last program ran as another.
+func (p *program) takeOver(dir string, owner uint32) error {
+	user, group, file := p.template.uid(), os.Getegid(), p.order.GetDataUserFile()
 	if p.template.User != nil {
 		group = int(p.template.User.Gid)
 	}
-	return handOver(dir, owner, int(user), group)
+	last := owner
+	recorded, _ := os.ReadFile(file)
+	_, _ = fmt.Sscan(string(recorded), &last)
+	switch c := p.template.Container; {
+	case owner == user && last == user:
+	case c != nil && user == c.FirstID && volume.SameBlock(owner, user):
+		// The container's root can read them all, and many entry points give the folder to another of the image's users.
+	case file == "" && !volume.SameBlock(owner, user) && !volume.IsEmpty(dir):
+		return fmt.Errorf("%s has files of another user, and is not known to be this service's", dir)
+	default:
+		isFormer := func(id uint32) bool { return id == owner || id == last || volume.SameBlock(id, last) }
+		if err := handOver(dir, isFormer, int(user), group); err != nil {
+			return err
+		}
+	}
+	if text := fmt.Sprintln(user); file != "" && text != string(recorded) {
+		_ = atomicfile.WriteFile(file, []byte(text), 0o600) // A full disk must not keep the program from starting.
+	}
+	return nil
 }
 
 func ownerOf(info fs.FileInfo) uint32 { return info.Sys().(*syscall.Stat_t).Uid }
 
-// sameBlock reports whether two ids are both among those that one service has been given.
-func sameBlock(a, b uint32) bool { return a >= firstOwnID && a/idsPerService == b/idsPerService }
-
-// isEmpty takes no account of the folder that a new file system has.
-func isEmpty(dir string) bool {
-	entries, err := os.ReadDir(dir)
-	return err == nil && (len(entries) == 0 || len(entries) == 1 && entries[0].Name() == "lost+found")
-}
-
 // handOverMark is a symbolic link in a folder that is being handed over. It names the new user.
 const handOverMark = ".fleetwave-hand-over"
 
-// handOver gives a new user what the former one owns in a folder.
-func handOver(dir string, former uint32, user, group int) error {
+// handOver gives a new user what the former ones own in a folder.
+func handOver(dir string, isFormer func(uint32) bool, user, group int) error {
 	mark := filepath.Join(dir, handOverMark)
 	_ = os.Remove(mark)
 	// A full disk does not stop the hand-over, which needs no room.
 	if os.Symlink(strconv.Itoa(user), mark) == nil {
 		_ = atomicfile.SyncDir(dir)
 	}
-	if err := changeOwner(dir, former, user, group); err != nil {
+	if err := changeOwner(dir, isFormer, user, group); err != nil {
 		return err
 	}
 	_ = os.Remove(mark)
@@ -106,7 +105,8 @@ func undoHandOver(dir string, folder fs.FileInfo) error {
 	}
 	target, _ := os.Readlink(mark)
 	if taker, err := strconv.ParseUint(target, 10, 32); err == nil {
-		if err := changeOwner(dir, uint32(taker), int(ownerOf(folder)), int(folder.Sys().(*syscall.Stat_t).Gid)); err != nil {
+		isTaker := func(id uint32) bool { return id == uint32(taker) }
+		if err := changeOwner(dir, isTaker, int(ownerOf(folder)), int(folder.Sys().(*syscall.Stat_t).Gid)); err != nil {
 			return err
 		}
 	}
@@ -114,7 +114,7 @@ func undoHandOver(dir string, folder fs.FileInfo) error {
 }
 
 // changeOwner follows no link out of the folder, whatever the former user's programs do meanwhile. The folder itself goes last.
-func changeOwner(dir string, former uint32, user, group int) error {
+func changeOwner(dir string, isFormer func(uint32) bool, user, group int) error {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return err
@@ -125,7 +125,7 @@ func changeOwner(dir string, former uint32, user, group int) error {
 			return err
 		}
 		info, err := root.Lstat(path)
-		if err != nil || ownerOf(info) != former {
+		if err != nil || !isFormer(ownerOf(info)) {
 			return err
 		}
 		return root.Lchown(path, user, group)

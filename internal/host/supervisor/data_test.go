@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/volume"
 )
 
 func TestAHandOverThatStoppedHalfWayIsUndoneByARollback(t *testing.T) {
@@ -19,7 +20,7 @@ func TestAHandOverThatStoppedHalfWayIsUndoneByARollback(t *testing.T) {
 	}
 	dir := filepath.Join(t.TempDir(), "data")
 	prepareFor := func(user uint32) error {
-		p := newProgram(&api.StartProgram{DataDir: dir}, 0)
+		p := newProgram(&api.StartProgram{DataDir: dir, DataUserFile: dir + ".user"}, 0)
 		p.template = spec{User: &syscall.Credential{Uid: user, Gid: user}, filledIn: map[string]string{}}
 		return p.prepareData()
 	}
@@ -57,5 +58,34 @@ func TestAnImageMayGiveItsStopSignalAsANumber(t *testing.T) {
 		if got := stopSignal(name); got != want {
 			t.Errorf("%s is signal %d", name, got)
 		}
+	}
+}
+
+func TestTheFilesOfEveryFormerUserAreHandedOver(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("changing owners needs root")
+	}
+	dir, userFile := t.TempDir(), filepath.Join(t.TempDir(), "user")
+	_ = os.Chmod(dir, 0o755)
+	root, _ := volume.ClaimIDs(t.TempDir(), "db")
+	file := filepath.Join(dir, "orders")
+	// Each program leaves the file to some user, and the next must find that it has one.
+	for _, step := range []struct{ user, finds, leaves uint32 }{
+		{root + 999, 0, root + 999}, {root, root + 999, root}, {root + 999, root + 999, root + 5}, {1, 1, 1},
+	} {
+		p := newProgram(&api.StartProgram{DataDir: dir, DataUserFile: userFile}, 0)
+		p.template = spec{User: &syscall.Credential{Uid: step.user, Gid: step.user}, Container: &containerSpec{}, filledIn: map[string]string{}}
+		p.template.Container.FirstID = root
+		if err := p.prepareData(); err != nil {
+			t.Fatal(err)
+		}
+		if info, err := os.Stat(file); err == nil && ownerOf(info) != step.finds {
+			t.Errorf("user %d finds a file of user %d", step.user, ownerOf(info))
+		}
+		if info, _ := os.Stat(dir); info.Mode()&0o007 != 0 {
+			t.Errorf("the folder has the mode %v", info.Mode())
+		}
+		_ = os.WriteFile(file, nil, 0o600)
+		_ = os.Chown(file, int(step.leaves), -1)
 	}
 }

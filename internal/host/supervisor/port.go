@@ -18,6 +18,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/proxy"
+	"github.com/fleetwave/fleetwave/internal/host/volume"
 )
 
 // A program binds its $PORT some time after the supervisor has chosen it, so another process could take it first. Three things
@@ -213,7 +214,7 @@ func (p *program) notItsOwn(sockets []tcpSocket, further ...int) []tcpSocket {
 
 // hasUser reports whether the program's processes may run as the user.
 func (p *program) hasUser(uid uint32) bool {
-	return uid == p.template.uid() || sameBlock(uid, p.template.uid())
+	return uid == p.template.uid() || volume.SameBlock(uid, p.template.uid())
 }
 
 // takenPort returns an error if a process that is not the program's holds one of its ports, whether or not it listens there. If that

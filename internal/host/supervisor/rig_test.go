@@ -340,3 +340,8 @@ func eachFront(t *testing.T, test func(*rig)) {
 		t.Run(front.String(), func(t *testing.T) { test(newRig(t, front)) })
 	}
 }
+
+func isFile(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode().IsRegular()
+}

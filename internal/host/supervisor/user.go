@@ -1,28 +1,16 @@
 package supervisor
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/user"
-	"path/filepath"
 	"strconv"
 	"syscall"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
-)
-
-// Under a root agent, each service has a block of user ids. They are only numbers: the machine's list of users is not
-// changed. A plain program runs as the first of its block, and a container's users are mapped onto the whole block.
-// Neither useradd nor systemd gives out these ids, and builders use lower ones. deploy/debian/postrm knows them too.
-const (
-	idsPerService = 1 << 16
-	firstOwnID    = 30_520 * idsPerService
-	ownIDBlocks   = 2_200
+	"github.com/fleetwave/fleetwave/internal/host/volume"
 )
 
 // chooseUser decides whom the program runs as, and puts that user's variables in env.
@@ -37,37 +25,8 @@ func (s *spec) chooseUser(order *api.StartProgram, env map[string]string) error 
 	return nil
 }
 
-// claimIDs returns the first id of a service's block. A claim is a symlink from the id to the service's name, which only
-// one supervisor can create. The search starts from a hash of the name, so a service has the same ids on nearly every
-// host, and on one that has lost these records. Ids are never given to another service, since files may still have them.
 func claimIDs(order *api.StartProgram) (uint32, error) {
-	dir, service := order.GetUsersDir(), order.GetEnv()["FLEETWAVE_SERVICE"]
-	if err := atomicfile.EnsureDir(dir, 0o711); err != nil {
-		return 0, err
-	}
-	hash := sha256.Sum256([]byte(service))
-	start := binary.BigEndian.Uint32(hash[:]) % ownIDBlocks
-	for i := range uint32(ownIDBlocks) {
-		id := firstOwnID + (start+i)%ownIDBlocks*idsPerService
-		claim := filepath.Join(dir, fmt.Sprint(id))
-		if owner, err := os.Readlink(claim); err == nil && owner == service {
-			return id, nil
-		} else if err == nil {
-			continue
-		}
-		err := os.Symlink(service, claim)
-		if err == nil {
-			return id, atomicfile.SyncDir(dir)
-		}
-		if !errors.Is(err, fs.ErrExist) {
-			return 0, err
-		}
-		owner, err := os.Readlink(claim)
-		if err != nil || owner == service {
-			return id, err
-		}
-	}
-	return 0, fmt.Errorf("every id is taken: remove the entries of deleted services from %s", dir)
+	return volume.ClaimIDs(order.GetUsersDir(), order.GetEnv()["FLEETWAVE_SERVICE"])
 }
 
 // runAsOwnUser gives the program its service's user, with a home folder. Runtimes such as Java and Node look their user
@@ -77,10 +36,10 @@ func (s *spec) runAsOwnUser(order *api.StartProgram, env map[string]string) erro
 	if err != nil {
 		return err
 	}
-	home := filepath.Join(order.GetUsersDir(), fmt.Sprint(id, ".home"))
+	home := cmp.Or(order.GetHomeDir(), volume.HomeIn(order.GetUsersDir(), id))
 	// A start writes nothing that is already so, since the disk may have become read-only.
-	if info, err := os.Lstat(home); err != nil || !info.IsDir() || ownerOf(info) != id {
-		if err := errors.Join(os.MkdirAll(home, 0o700), os.Lchown(home, int(id), int(id))); err != nil {
+	if info, err := os.Stat(home); err != nil || !info.IsDir() || ownerOf(info) != id {
+		if err := errors.Join(os.MkdirAll(home, 0o700), os.Chown(home, int(id), int(id))); err != nil {
 			return err
 		}
 	}

@@ -23,9 +23,6 @@ const (
 	migrator         = "fleetwave-migrate"
 )
 
-// formatOneFolders has a folder that each role made in format 1, which had no mark.
-var formatOneFolders = []string{"raft", "witness", "services", "builds"}
-
 // otherRolesFiles has a file that an agent, a builder and a store each make.
 var otherRolesFiles = []string{"agent.lock", "builder.lock", "fleetwave-store"}
 
@@ -34,7 +31,7 @@ func formatMark(dataDir string, format int) string {
 }
 
 // claimFormat marks a new data folder with this version's format, and refuses a folder of any other format. The node
-// would otherwise take the files there for damaged ones, and replace them.
+// would otherwise take the files there for damaged ones, and replace them. A folder that was emptied under its node has files and no mark.
 func claimFormat(dataDir string, role api.Role) error {
 	wanted, perm := dataFormat, os.FileMode(0o755) // Programs and builds that run as other users must be able to reach their files.
 	if err := checkNotShared(dataDir, role); err != nil {
@@ -50,9 +47,7 @@ func claimFormat(dataDir string, role api.Role) error {
 	found := 0
 	for _, entry := range entries {
 		var format int
-		if _, err := fmt.Sscanf(entry.Name(), "format-%d", &format); err != nil && slices.Contains(formatOneFolders, entry.Name()) {
-			format = 1
-		}
+		_, _ = fmt.Sscanf(entry.Name(), "format-%d", &format)
 		found = max(found, format)
 	}
 	switch {

@@ -1,4 +1,4 @@
-package supervisor
+package volume
 
 import (
 	"os"
@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -26,10 +25,9 @@ func onMachine(t *testing.T, files ...string) (root string) {
 	return root
 }
 
-func prepareAbsolute(dir string) error {
-	p := newProgram(&api.StartProgram{DataDir: dir, Release: &api.Release{Run: &api.Run{Data: dir}}}, 0)
-	p.template = spec{User: &syscall.Credential{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}, filledIn: map[string]string{}}
-	return p.prepareData()
+func prepareAbsolute(t *testing.T, dir string) error {
+	_, err := newKeeper(t).Find("db", &api.Run{Data: dir, User: "root"}, true)
+	return err
 }
 
 func TestAPurgeSparesAnAbsoluteDataFolderAmongFleetwavesOwn(t *testing.T) {
@@ -43,7 +41,7 @@ func TestAPurgeSparesAnAbsoluteDataFolderAmongFleetwavesOwn(t *testing.T) {
 		state + "agent/data/ports/a *[b]\n-c", state + "controller/data/raft/db", state + "store/data", state + "relay/identity"} {
 		dir = filepath.Join(root, dir)
 		for range 2 {
-			if err := prepareAbsolute(dir); err != nil {
+			if err := prepareAbsolute(t, dir); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -86,7 +84,7 @@ func TestADataFolderIsRefusedWhereARoleWouldDeleteIt(t *testing.T) {
 		"a/builds/trash-" + strings.Repeat("A", 26): true, keptLinks: true, "a/builds/" + strings.Repeat("0", 64) + ".mirror": true,
 		"c/raft/snapshots/db": true, "a/services/db": false, "a/builds-db": false, "b/db": false, "srv/builds/db": false,
 	} {
-		if err := prepareAbsolute(filepath.Join(root, dir)); (err != nil) != refused {
+		if err := prepareAbsolute(t, filepath.Join(root, dir)); (err != nil) != refused {
 			t.Errorf("%s: %v", dir, err)
 		}
 	}
@@ -99,10 +97,10 @@ func TestADataFolderIsRefusedWhereARoleWouldDeleteIt(t *testing.T) {
 func TestAFolderThatIsInUseNeedsNoRecordForItsProgramToStart(t *testing.T) {
 	const data = "var/lib/fleetwave/agent/data/"
 	root := onMachine(t, keptLinks, data+"db/orders")
-	if err := prepareAbsolute(filepath.Join(root, data, "db")); err != nil {
+	if err := prepareAbsolute(t, filepath.Join(root, data, "db")); err != nil {
 		t.Error(err)
 	}
-	if err := prepareAbsolute(filepath.Join(root, data, "services/new")); err == nil {
+	if err := prepareAbsolute(t, filepath.Join(root, data, "services/new")); err == nil {
 		t.Error("a folder was made where a purge would delete it")
 	}
 }

@@ -1,0 +1,47 @@
+package agent
+
+import (
+	"errors"
+	"path/filepath"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/reconcile"
+	"github.com/fleetwave/fleetwave/internal/host/volume"
+)
+
+func newKeeper(dataDir string, config Config) (*volume.Keeper, error) {
+	identityDir, err := filepath.Abs(config.Identity.Dir())
+	k := &volume.Keeper{IdentityDir: identityDir, DataDir: dataDir}
+	if config.Identity.Dir() == "" {
+		err = errors.New("an agent's identity must have a folder")
+	}
+	if err == nil && config.VolumesDir != "" {
+		k.VolumesDir, err = filepath.Abs(config.VolumesDir)
+	}
+	return k, err
+}
+
+func (l *loop) findFolders(service string, find reconcile.FindFolders, done func(error)) {
+	go func() {
+		found, err := l.Volumes.Find(service, find.Release.GetRun(), find.Idle)
+		l.post(func() {
+			l.folders[service] = found
+			done(err)
+		})
+	}()
+}
+
+// adoptFolders records the folders of the programs that an earlier agent has left running.
+func (l *loop) adoptFolders(service string, programs []*api.Program) {
+	for _, p := range programs {
+		if data := p.GetRelease().GetRun().GetData(); l.Volumes != nil && data != "" && p.Pid != 0 {
+			go func() { l.warnUnrecorded(l.Volumes.Adopt(service, data)) }()
+		}
+	}
+}
+
+func (l *loop) warnUnrecorded(err error) {
+	if err != nil {
+		l.Log.Warn("cannot record a service's data folder, and so would not notice if it went missing", "error", err)
+	}
+}

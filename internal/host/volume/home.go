@@ -1,0 +1,51 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+)
+
+// homesName is the folder of homes, beside the services' named folders. No service can have this name.
+const homesName = ".homes"
+
+// HomeIn returns the path in a folder of users that is a user's home, or a link to it.
+func HomeIn(usersDir string, id uint32) string {
+	return filepath.Join(usersDir, fmt.Sprint(id, ".home"))
+}
+
+// findHome returns the home of a service's own user. Most services keep nothing there, so it never fails: if there is no lasting place,
+// the home is in the agent's data folder.
+func (k *Keeper) findHome(id uint32, idle bool) string {
+	inData, recorded := HomeIn(UsersDir(k.DataDir), id), HomeIn(UsersDir(k.IdentityDir), id)
+	first, _ := os.Readlink(recorded)
+	home := first
+	if !isDir(home) {
+		home, _ = os.Readlink(inData)
+	}
+	if !isDir(home) {
+		if home != "" {
+			_ = os.Remove(inData) // It leads nowhere.
+		}
+		place, err := k.place()
+		if err != nil || isDir(inData) && !idle {
+			return inData
+		}
+		if home = filepath.Join(place, homesName, fmt.Sprint(id)); isDir(inData) {
+			err = move(inData, home)
+		} else {
+			err = errors.Join(atomicfile.MkdirAll(home, 0o700), os.Lchown(home, int(id), int(id)))
+		}
+		if err != nil {
+			return inData
+		}
+	}
+	if first == "" { // Otherwise the first home's disk may yet come back.
+		setLink(recorded, home)
+	}
+	setLink(inData, home)
+	return home
+}

@@ -1,0 +1,227 @@
+// Package volume finds the folders that outlive a service's builds on a host: the one of run.data, and the home of the service's user.
+//
+// The invariant: a program gets the run.data folder that its predecessors wrote to, or it is not started. The agent's data folder may
+// be emptied or replaced, so what identifies these folders and users is recorded beside the host's identity. A folder is made only if
+// there is no record of one. An operator accepts an empty start by removing the record.
+//
+// In the identity folder, volumes/SERVICE has a record for each run.data, and users says which service has which ids and home. The data
+// folder has links of the same names, which lead to the folders.
+package volume
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/user"
+	"path/filepath"
+	"sync"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+)
+
+const volumesName, usersName = "volumes", "users"
+
+// A Keeper has the folders of one host. Its paths are absolute. It is safe for concurrent use, and any method may wait for a disk.
+type Keeper struct {
+	IdentityDir, DataDir string
+	// VolumesDir is where new folders are made. If it is empty, they go beside DataDir.
+	VolumesDir string
+
+	services sync.Map   // a *sync.Mutex for each, so that one service's disk holds up no other
+	claiming sync.Mutex // held while a folder is given to a service
+}
+
+// Folders are those that one start of a program gets.
+type Folders struct {
+	// Data and DataUserFile are empty without run.data, and Home unless the program runs as its service's own user. See api.StartProgram.
+	Data, DataUserFile, Home string
+}
+
+// UsersDir is api.StartProgram's users_dir. It is empty unless this process is root.
+func UsersDir(dataDir string) string {
+	if os.Geteuid() != 0 {
+		return ""
+	}
+	return filepath.Join(dataDir, usersName)
+}
+
+// Find returns the folders for a program, or says why it must not start. If no program of the service is running, folders that lie
+// inside the agent's data folder are moved out of it.
+func (k *Keeper) Find(service string, run *api.Run, idle bool) (found Folders, err error) {
+	defer k.lock(service)()
+	firstID := k.keepIDs(service, run)
+	if firstID != 0 && run.GetUser() == "" && run.GetRuntime() != api.Run_RUNTIME_CONTAINER {
+		found.Home = k.findHome(firstID, idle)
+	}
+	if run.GetData() == "" {
+		return found, nil
+	}
+	v := volume{k, service, run.Data}
+	if found.Data, err = v.find(run, firstID, idle); err != nil {
+		return Folders{}, fmt.Errorf("run.data: %w", err)
+	}
+	found.DataUserFile = v.userFile()
+	return found, nil
+}
+
+// Adopt records the folder of a program that is running, if there is no record of it.
+func (k *Keeper) Adopt(service, data string) error {
+	defer k.lock(service)()
+	v := volume{k, service, data}
+	if known, err := readRecord(v.recordFile()); known != nil || err != nil {
+		return err
+	}
+	dir, err := v.locate(nil)
+	if err != nil {
+		return err
+	}
+	now, err := describe(dir)
+	if err != nil {
+		return err
+	}
+	return now.write(v.recordFile())
+}
+
+// AdoptAll records the users and the named folders that only the agent's data folder knows of.
+func (k *Keeper) AdoptAll() (err error) {
+	k.shareClaims()
+	links := filepath.Join(k.DataDir, volumesName)
+	paths, _ := fs.Glob(os.DirFS(links), "[^.]*/*")
+	for _, path := range paths {
+		if isDir(filepath.Join(links, path)) {
+			err = errors.Join(err, k.Adopt(filepath.Dir(path), filepath.Base(path)))
+		}
+	}
+	return err
+}
+
+func (k *Keeper) lock(service string) (unlock func()) {
+	mu, _ := k.services.LoadOrStore(service, new(sync.Mutex))
+	mu.(*sync.Mutex).Lock()
+	return mu.(*sync.Mutex).Unlock
+}
+
+// A volume is one service's run.data, which is a name or an absolute path.
+type volume struct {
+	*Keeper
+	service, data string
+}
+
+func (v volume) isNamed() bool { return !filepath.IsAbs(v.data) }
+
+func (v volume) find(run *api.Run, firstID uint32, idle bool) (string, error) {
+	known, err := readRecord(v.recordFile())
+	if err != nil {
+		return "", err
+	}
+	dir, err := v.locate(known)
+	if err != nil {
+		return "", err
+	}
+	now, err := describe(dir)
+	if known != nil {
+		if lack := known.lackOf(now, err); lack != "" {
+			return "", fmt.Errorf("%s %s: bring it back or, to start without its files, run `rm %s` on the host", known.Path, lack, v.recordFile())
+		}
+	} else if errors.Is(err, fs.ErrNotExist) {
+		now, err = v.create(dir)
+	}
+	if err != nil {
+		return "", err
+	}
+	if !v.isNamed() && !known.isSameFolder(now) {
+		if err := checkOwner(dir, run.GetUser(), firstID); err != nil {
+			return "", cmp.Or(v.checkUnclaimed(dir), err)
+		}
+	}
+	if err := v.claim(known, now); err != nil || !v.isNamed() {
+		return v.data, err
+	}
+	if idle && v.moveOut() {
+		return v.find(run, firstID, false)
+	}
+	setLink(v.link(), filepath.Dir(dir))
+	return dir, nil
+}
+
+// locate returns the real path at which the folder is, or else should be.
+func (v volume) locate(known *record) (string, error) {
+	if v.isNamed() {
+		return v.locateNamed(known)
+	}
+	parent, err := contain.FollowTrustedLinks(filepath.Dir(v.data))
+	if err != nil {
+		return "", err
+	}
+	dir := filepath.Join(parent, filepath.Base(v.data))
+	// Even a folder that is refused may have files from an earlier version.
+	return dir, cmp.Or(keepFromPurge(dir), refuseSwept(dir), refuseSwept(v.data))
+}
+
+func (v volume) create(dir string) (*record, error) {
+	if err := v.checkUnclaimed(dir); err != nil {
+		return nil, err
+	}
+	if err := atomicfile.MkdirAll(dir, 0o700); err != nil && v.isNamed() {
+		return nil, fmt.Errorf("%w; the agent's --volumes can name another folder", err)
+	} else if err != nil {
+		return nil, err
+	}
+	return describe(dir)
+}
+
+// claim brings the record up to date. No program may write to a new folder before that is recorded. To refuse one that has files
+// already would not make those any safer.
+func (v volume) claim(known, now *record) error {
+	if known != nil && *known == *now {
+		return nil
+	}
+	inUse := known != nil || !IsEmpty(now.Path)
+	v.claiming.Lock()
+	defer v.claiming.Unlock()
+	if err := v.checkUnclaimed(now.Path); err != nil && known == nil {
+		return err
+	}
+	if err := now.write(v.recordFile()); err != nil && !inUse {
+		return fmt.Errorf("the agent must be able to record the folder beside its identity: %w", err)
+	}
+	return nil
+}
+
+// checkUnclaimed returns an error if a folder is another service's, or if one of the two lies within the other.
+func (v volume) checkUnclaimed(dir string) error {
+	records := filepath.Join(v.IdentityDir, volumesName)
+	files, _ := fs.Glob(os.DirFS(records), "*/[^.]*")
+	for _, file := range files {
+		other, _ := readRecord(filepath.Join(records, file))
+		if service := filepath.Dir(file); other != nil && service != v.service && (isWithin(dir, other.Path) || isWithin(other.Path, dir)) {
+			return fmt.Errorf("%s belongs to the service %s: choose another folder or, if that has gone for good, run `rm %s` on the host",
+				other.Path, service, filepath.Join(records, file))
+		}
+	}
+	return nil
+}
+
+// checkOwner keeps a slip in the service file from handing over a folder that others depend on.
+func checkOwner(dir, userName string, firstID uint32) error {
+	info, err := os.Lstat(dir)
+	if err != nil || os.Geteuid() != 0 || IsEmpty(dir) || SameBlock(ownerOf(info), firstID) {
+		return err
+	}
+	wanted := fmt.Sprint(firstID)
+	if userName != "" {
+		account, err := user.Lookup(userName)
+		if err != nil {
+			return fmt.Errorf("%w; create the user on this host, or change run.user", err)
+		}
+		wanted = account.Uid
+	}
+	if wanted != fmt.Sprint(ownerOf(info)) {
+		return fmt.Errorf("%s has files, and belongs to another user: if they are this service's, run `chown -R %s %[1]s`", dir, wanted)
+	}
+	return nil
+}
