@@ -115,6 +115,7 @@ day and a 10 GB program.
 | [stop-first](stop-first.md) | Replacing a program that must not run twice at once, and what a host does when it then has nothing. |
 | [programs-and-their-host](programs-and-their-host.md) | Mounts of single files, file times after a rollback, and `$PORT` among outgoing ports. |
 | [hosts-that-cannot-separate](hosts-that-cannot-separate.md) | Why an agent without root or cgroup v2 needs a flag, and how upgrades still reach it. |
+| [records-of-data-folders](records-of-data-folders.md) | Telling a first start from a missing disk. |
 | [programs-with-data](programs-with-data.md) | Two defaults that lost writes, how a file states one without changing any release, and the bound on draining programs. |
 
 ## Trust

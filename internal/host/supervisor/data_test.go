@@ -18,7 +18,7 @@ func TestAHandOverThatStoppedHalfWayIsUndoneByARollback(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("changing owners needs root")
 	}
-	dir := filepath.Join(t.TempDir(), "data")
+	dir := t.TempDir()
 	prepareFor := func(user uint32) error {
 		p := newProgram(&api.StartProgram{DataDir: dir, DataUserFile: dir + ".user"}, 0)
 		p.template = spec{User: &syscall.Credential{Uid: user, Gid: user}, filledIn: map[string]string{}}
