@@ -274,9 +274,10 @@ func (m *mirror) readFiles(ctx context.Context, commit string) error {
 
 // A branchChange is how a branch differs from what the controllers know of it.
 type branchChange struct {
-	commits   []commit // oldest first, each containing the one before
-	rewritten bool     // a force push has removed the commits after fork
-	fork      string   // the last commit that is still on the branch, or "" if none is
+	commits   []commit      // oldest first, each containing the one before
+	rewritten bool          // a force push has removed the commits after fork
+	fork      string        // the last commit that is still on the branch, or "" if none is
+	held      []*api.Change // the held changes that the commits may bring back
 }
 
 type commit struct {

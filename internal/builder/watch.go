@@ -38,17 +38,18 @@ func summarize(err error) string {
 
 // A watcher follows one service's branch.
 type watcher struct {
-	service string
-	source  *api.Source
-	head    atomic.Value              // string: the controllers' newest commit, possibly outdated; only used to skip needless fetches
-	bases   atomic.Value              // []string: the builds that outputs should be uploaded against, most needed first
-	read    atomic.Value              // time.Time: when the controllers were last found to know the whole branch
-	failure atomic.Value              // string: why the last poll failed, or ""
-	polling atomic.Pointer[time.Time] // when the running poll began
-	frozen  atomic.Bool               // whether the service was frozen when it was last listed
-	doubt   doubt                     // only polls use it
-	nudged  chan struct{}
-	stop    context.CancelFunc
+	service  string
+	source   *api.Source
+	head     atomic.Value              // string: the controllers' newest commit, possibly outdated; only used to skip needless fetches
+	bases    atomic.Value              // []string: the builds that outputs should be uploaded against, most needed first
+	read     atomic.Value              // time.Time: when the controllers were last found to know the whole branch
+	failure  atomic.Value              // string: why the last poll failed, or ""
+	polling  atomic.Pointer[time.Time] // when the running poll began
+	frozen   atomic.Bool               // whether the service was frozen when it was last listed
+	doubt    doubt                     // only polls use it
+	askedFor sync.Map                  // the ids of the dropped commits that the repository has been asked for
+	nudged   chan struct{}
+	stop     context.CancelFunc
 }
 
 // updateWatchers starts and stops watchers to match the services.
@@ -185,6 +186,9 @@ func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
 	}
 	found, err := b.findChange(ctx, w, m, known.Head, tip)
 	if err == nil {
+		if !found.rewritten {
+			found.held = known.Held
+		}
 		err = b.observe(ctx, w, m, known.Head, found)
 	}
 	if err != nil {
@@ -221,7 +225,9 @@ func (b *builder) findChange(ctx context.Context, w *watcher, m *mirror, head, t
 	if err := b.awaitRewind(ctx, w, m, known, tip); err != nil {
 		return branchChange{}, err
 	}
-	return m.rewrite(ctx, w.source, known.Branch, head, tip)
+	found, err := m.rewrite(ctx, w.source, known.Branch, head, tip)
+	found.held = known.Held
+	return found, err
 }
 
 func (b *builder) headHasMoved(ctx context.Context, service, from string) bool {
@@ -237,8 +243,12 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 	if found.rewritten {
 		before = found.fork
 	}
+	held := w.readable(ctx, m, found.held)
 	for i, c := range found.commits {
 		if err := m.describe(ctx, c, before); err != nil {
+			return err
+		}
+		if err := m.noteRestored(ctx, held, c, before); err != nil {
 			return err
 		}
 		// The first commit of a branch, or after a force push, is always built: what the fleet runs may differ from it.
@@ -263,8 +273,11 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 			return err
 		}
 		req.Commits, before = append(req.Commits, c.Commit), c.Id
-		if i < len(found.commits)-1 && len(req.Commits) < maxBatch && proto.Size(req) < maxBatchBytes {
+		if req.Partial = i < len(found.commits)-1; req.Partial && len(req.Commits) < maxBatch && proto.Size(req) < maxBatchBytes {
 			continue
+		}
+		if req.Partial && req.Rewritten {
+			wait.Nudge(w.nudged) // The train waits for a poll that begins after this report.
 		}
 		if _, err := call(ctx, b.controllers.ObserveCommits, req); err != nil {
 			return err

@@ -90,6 +90,7 @@ func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api
 	return read(ctx, readService(req.Service, func(t *term, svc *state.Service) *api.GetServiceResponse {
 		described := describeService(ctx, t, svc)
 		described.EarlierReleases = svc.EarlierReleases()
+		described.Held = svc.HeldChanges(req.WithBranch)
 		for _, bar := range svc.Bars[max(0, len(svc.Bars)-barsListed):] {
 			described.Barred = append(described.Barred,
 				&api.BarredBuild{Build: bar.Build, Reason: bar.Reason})

@@ -75,7 +75,7 @@ func (l Line) agenda() (jobs []Job) {
 	head, carried := l.Head(), false
 	for _, e := range slices.Backward(l) {
 		switch spare := carried || !e.Waits; {
-		case e.Out || e.Stopped, spare && (len(e.Lacks) > 0 || e.Trial.GetReturnsAt() > e.Seq):
+		case e.Out || e.Stopped || e.AwaitsRevert != "", spare && (len(e.Lacks) > 0 || e.Trial.GetReturnsAt() > e.Seq):
 			e.Urgency = Needless
 		case spare:
 			e.Urgency = Spare

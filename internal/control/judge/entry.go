@@ -35,6 +35,8 @@ type Entry struct {
 	Provisional bool
 	// Stopped means that its tree lacks a commit that must not be overtaken. It is neither built nor shipped.
 	Stopped bool
+	// AwaitsRevert is the id of a commit that reverts part of a merge in its tree. It may be built, but ships only with that.
+	AwaitsRevert string
 
 	// OnTrial means that it is a suspect, or has lost a round and has not been freed.
 	OnTrial bool
@@ -70,7 +72,7 @@ func (e *Entry) Suspect() bool { return e.OnTrial && e.Trial.GetHeld() == nil }
 
 // MayShip reports whether nothing but a pass, and the round of a suspect that it lacks, stands between its tree and the train.
 func (e *Entry) MayShip() bool {
-	return e.Waits && !e.Out && !e.Stopped && !e.Failing() && e.Status != Conflicting
+	return e.Waits && !e.Out && !e.Stopped && e.AwaitsRevert == "" && !e.Failing() && e.Status != Conflicting
 }
 
 // OnHosts reports whether it has failed on hosts, and not in its build.

@@ -39,13 +39,13 @@ func (b *Branch) belowFloor(c *api.Commit) bool { return c.Seq > b.ShippedSeq &&
 
 // needs returns those of some left-out commits that an entry cannot do without: because its message says so, or because git does.
 func needs(e *Entry, out []*Entry) (needed []*Entry) {
-	conflicts, overruled := e.Settled.GetConflictsWith(), e.Trial.GetFreedBy() != ""
+	conflicts := e.Settled.GetConflictsWith()
 	for _, other := range out {
 		names := func(prefix string) bool {
 			has := func(id string) bool { return strings.HasPrefix(id, prefix) }
 			return has(other.Id) || slices.ContainsFunc(other.Merged, has)
 		}
-		declared := !overruled && slices.ContainsFunc(e.DependsOn, names)
+		declared := !slices.Contains(e.FreedFrom, other.Id) && slices.ContainsFunc(e.DependsOn, names)
 		conflicting := e.Status == Conflicting && (len(conflicts) == 0 || slices.Contains(conflicts, other.Id))
 		if declared || conflicting {
 			needed = append(needed, other)

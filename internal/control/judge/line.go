@@ -45,6 +45,7 @@ type walk struct {
 	tip uint64
 	// lastReturn is the latest position at which a commit that has been freed may return.
 	lastReturn uint64
+	partial    []partialRevert
 
 	line Line
 	// out has the commits that the next tree lacks, oldest first. Those that await their revert's position have no Hold.
@@ -57,7 +58,7 @@ type walk struct {
 }
 
 func newWalk(b *Branch, lastReturn uint64) *walk {
-	w := &walk{Branch: b, lastReturn: lastReturn}
+	w := &walk{Branch: b, lastReturn: lastReturn, partial: b.partialReverts()}
 	for _, c := range b.Commits {
 		if b.Live(c) {
 			w.tip = c.Seq
@@ -82,7 +83,10 @@ func newWalk(b *Branch, lastReturn uint64) *walk {
 func (w *walk) revertedBeforeShipping(c *api.Commit) bool {
 	if c.RevertedBy == "" {
 		return false
+	} else if !w.Find(c.RevertedBy).GetIgnored() {
+		return true
 	}
+	// An ignored revert gets no build to wait for. It had nothing left to undo, so a commit in between has done that.
 	wasOut := c.RevertedWith != "" || c.Seq < w.tip || c.Trial.GetHeld() != nil || c.HoldOrder != nil
 	return wasOut || w.examine(c, ids(w.out), nil).Failing()
 }
@@ -115,18 +119,23 @@ func (w *walk) examine(c *api.Commit, lacks []string, returning []*Entry) *Entry
 // leftBehind takes a commit that a later one has overtaken.
 func (w *walk) leftBehind(c *api.Commit) {
 	e := w.examine(c, c.Without, nil)
-	reason := api.Hold_REASON_RETURNING
+	reason, needed := api.Hold_REASON_RETURNING, slices.Clip(c.Hold.GetNeeds())
+	for _, id := range ids(needs(e, w.out)) {
+		if !slices.Contains(needed, id) {
+			needed = append(needed, id)
+		}
+	}
 	switch {
 	case c.HoldOrder != nil:
 		reason = api.Hold_REASON_ORDER
 	case c.Trial.GetHeld() != nil:
 		reason, e.OnTrial = api.Hold_REASON_LOST, true
-	case anyOf(c.Hold.GetNeeds(), w.out):
+	case anyOf(needed, w.out):
 		reason = api.Hold_REASON_NEEDS
 	default:
 		e.returnsAt = max(w.tip, min(c.Trial.GetReturnsAt(), w.lastReturn))
 	}
-	w.leaveOut(e, reason, c.Hold.GetNeeds())
+	w.leaveOut(e, reason, needed)
 }
 
 // step finds the tree of a commit that no later one has overtaken, and puts the commit in the line or leaves it out.
@@ -177,8 +186,38 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 		e.Provisional = e.Provisional || lacked.HoldReason() == api.Hold_REASON_SUSPECT
 		e.Stopped = e.Stopped || lacked.Hold.GetGuard() != unguarded
 	}
+	e.AwaitsRevert = w.revertLackedBy(e)
 	w.out = lacking
 	w.join(e)
+}
+
+// A partialRevert takes back a commit that came in a merge which is not live. Only whole merges can be left out.
+type partialRevert struct{ merge, revert *api.Commit }
+
+func (b *Branch) partialReverts() (all []partialRevert) {
+	revertOf := map[string]*api.Commit{}
+	for _, c := range slices.Backward(b.Commits) {
+		for _, id := range c.Merged {
+			if revert := revertOf[id]; revert != nil && !b.Live(c) {
+				all = append(all, partialRevert{c, revert})
+			}
+		}
+		for _, id := range c.Reverts {
+			revertOf[id] = c
+		}
+	}
+	return all
+}
+
+// revertLackedBy returns the id of a partial revert whose merge an entry's tree has, and which it lacks. It is empty if there is none.
+func (w *walk) revertLackedBy(e *Entry) string {
+	has := func(c *api.Commit) bool { return c.Seq <= e.Seq && !slices.Contains(e.Lacks, c.Id) }
+	for _, p := range w.partial {
+		if has(p.merge) && !has(p.revert) {
+			return p.revert.Id
+		}
+	}
+	return ""
 }
 
 func reasonOfTrial(e *Entry) api.Hold_Reason {

@@ -49,7 +49,7 @@ func whoWaits(e *judge.Entry) string {
 	case api.Hold_GUARD_IN_ORDER:
 		return wait + "it changes files under source.in_order."
 	case api.Hold_GUARD_MAY_FIX_ROLLBACK:
-		return wait + "it may be the fix for a build that was rolled back."
+		return wait + "it may be the fix for a build that was rolled back, or a live commit that was rewritten."
 	case api.Hold_GUARD_REVERTS_SHIPPED:
 		return wait + "it reverts a commit that would otherwise ship or stay live."
 	case api.Hold_GUARD_LIVE:

@@ -350,6 +350,8 @@ func (t *train) whyNotReady(svc *state.Service, e *judge.Entry, gated bool) wait
 	case fault != nil && fault.OnTrial && fault.CulpritBecause == "" && (e.Failing() || e.Out || e.Provisional):
 		return waitf("the trial of commit %s (%s)%s", fleet.Short(fault.Id), fault.Subject, t.noLiveCanary(svc, fault.OnHosts()))
 	case e.Out || e.Stopped:
+	case e.AwaitsRevert != "":
+		return waitf("the revert %[1]s: see `fleetwave where %[1]s`", fleet.Short(e.AwaitsRevert))
 	case e.Status == judge.Unbuilt && svc.BuildsElsewhere():
 		return waitf("CI to publish a build of commit %s, or of a later one", fleet.Short(e.Id))
 	case svc.MustPush(e):

@@ -193,6 +193,8 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 			explanation += "\n" + why
 		}
 		return stage, explanation
+	case e != nil && e.AwaitsRevert != "":
+		return "held", fmt.Sprintf("its build would have a commit that has been reverted, so it ships with the revert, %s", fleet.Short(e.AwaitsRevert))
 	case e != nil && e.Provisional && e.Status == judge.Passed:
 		return "held", fmt.Sprintf("it has passed without the suspect %s, and ships after that one's first round", fleet.Short(firstInTheWay(svc, e).Id))
 	case e != nil && len(e.Lacks) > 0 && !fleet.HoldsCommits(svc.Spec.Source) && !svc.MayPrefetch(c):
@@ -205,7 +207,8 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 		return "held", fmt.Sprintf("it is on top of %s, and ships without that: by itself, or with commit %s, which reverts it",
 			fleet.Short(reverted.GetId()), fleet.Short(reverted.GetRevertedBy()))
 	case c.Seq < svc.Floor() && svc.Next == nil && svc.FrozenBecause == "":
-		return "held", "a build was rolled back, so it ships only with the commit that was newest at the thaw, or with a later one"
+		return "held", fmt.Sprintf("a build was rolled back, or the branch rewritten, so it ships only with commit %s or a later one",
+			fleet.Short(svc.Commit(svc.Floor()).GetId()))
 	case c.Canary != nil && c.Canary.Ended == nil && (svc.Next.GetSeq() <= c.Seq || s.nextIsUntried(svc)):
 		return "canary", fmt.Sprintf("group %d of the canaries is trying its build%s", c.Canary.Group, s.service(svc.Name()).train.blockedCanaries(svc))
 	case svc.Next.GetSeq() >= c.Seq && s.nextIsUntried(svc) && (e == nil || e.Status != judge.Passed):

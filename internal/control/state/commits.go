@@ -116,13 +116,9 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 		return reject(Invalid, "a commit has no proper id")
 	}
 
+	var needed []*api.Commit
 	if seen.Rewritten {
-		fork := svc.CommitByID(seen.Fork)
-		for _, c := range svc.Commits {
-			c.Dropped = c.Dropped || c.Seq > fork.GetSeq()
-		}
-		svc.Head, svc.Next = seen.Fork, nil
-		svc.forgetDroppedReverts()
+		needed = svc.dropAfter(seen.Fork)
 	}
 	if len(svc.seqOf) > 2*len(svc.Commits) {
 		svc.indexCommits()
@@ -143,9 +139,13 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 			})
 		}
 		svc.Commit(seq).Results = slices.Clone(published[c.Id])
+		svc.Commit(seq).HoldOrder = svc.inheritedHold(c)
 		svc.Head, svc.seqOf[c.Id] = c.Id, seq
 		svc.recogniseProposals(svc.Commit(seq))
 		s.noteReverts(svc, svc.Commit(seq))
+	}
+	if len(needed) > 0 {
+		s.raiseFloorOverRewrite(svc, needed, svc.Commits[len(svc.Commits)-len(seen.Commits):], seen.Partial)
 	}
 	return nil
 }

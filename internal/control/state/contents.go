@@ -39,28 +39,62 @@ func (svc *Service) nameCommitOf(release *api.Release) {
 		release.Commit = tip.Id
 		return
 	}
-	for _, r := range slices.Backward(svc.Rollouts) {
-		if earlier := r.Release; earlier.Build == release.Build && earlier.Commit != "" {
-			release.Commit, release.Without, release.BuiltFrom = earlier.Commit, earlier.Without, earlier.BuiltFrom
+	for _, origin := range svc.originsOf(release.Build) {
+		if svc.heldIn(origin) == nil {
+			release.Commit, release.Without, release.BuiltFrom = origin.Commit, origin.Without, origin.BuiltFrom
 			return
 		}
 	}
 }
 
+// originsOf returns the trees that are known to have given a build: those of releases, and then those of builders' results, newest first.
+func (svc *Service) originsOf(build string) (origins []*api.Release) {
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if r.Release.Build == build && r.Release.Commit != "" {
+			origins = append(origins, r.Release)
+		}
+	}
+	for _, c := range slices.Backward(svc.Commits) {
+		for _, result := range c.Results {
+			if result.Build == build {
+				origins = append(origins, &api.Release{Commit: c.Id, Without: result.Without, BuiltFrom: result.BuiltFrom})
+			}
+		}
+		for _, round := range []*api.Round{c.Trial.GetOpen(), c.Trial.GetLast(), c.Trial.GetLastLost()} {
+			if side := round.GetSuspect(); side.GetBuild() == build {
+				origins = append(origins, &api.Release{Commit: side.Tree.GetCommit(), Without: side.Tree.GetWithout(), BuiltFrom: side.BuiltFrom})
+			}
+		}
+	}
+	return origins
+}
+
+// isBuildOf is never true of a held commit: equal bytes must not make it live.
 func (r Contents) isBuildOf(c *api.Commit) bool {
-	return c.Build != "" && c.Build == r.release.GetBuild() && len(c.Without) == 0
+	return c.Build != "" && c.Build == r.release.GetBuild() && len(c.Without) == 0 && c.HoldOrder == nil
 }
 
 // Has reports whether the release has a commit's change.
 func (r Contents) Has(c *api.Commit) bool {
-	if c == nil || r.tip == nil || slices.Contains(r.release.Without, c.Id) {
+	if c == nil || r.tip == nil || slices.Contains(r.release.Without, c.Id) || !r.reaches(c) {
 		return false
 	}
-	if !r.reaches(c) {
-		return r.isBuildOf(c)
+	return !r.hasDroppedRevertOf(c) && !r.applies(r.svc.CommitByID(c.RevertedBy))
+}
+
+// mayHave is Has, but also true of a dropped commit that may have been an ancestor of a dropped tip.
+func (r Contents) mayHave(c *api.Commit) bool {
+	for earlier := r.tip; earlier.GetDropped(); earlier = r.svc.Commit(earlier.Seq - 1) {
+		if earlier == c {
+			return !slices.Contains(r.release.Without, c.Id) && !r.hasDroppedRevertOf(c)
+		}
 	}
-	revert := r.svc.CommitByID(c.RevertedBy)
-	return !r.hasDroppedRevertOf(c) && (revert == nil || revert.Seq > r.tip.Seq)
+	return r.Has(c)
+}
+
+// applies reports whether the release was built with a revert, which may be nil.
+func (r Contents) applies(revert *api.Commit) bool {
+	return revert != nil && revert.Seq <= r.tip.GetSeq() && !slices.Contains(r.release.GetWithout(), revert.Id)
 }
 
 // hasDroppedRevertOf reports whether the release has a revert that a force push has dropped, and that is no longer noted on the commit.

@@ -13,7 +13,7 @@ import (
 
 // This file keeps a fault that people have dealt with from going any further. A build that an operator or a later stage has stopped
 // has a fault that the first checks may not see. By thawing the service, the operator says that the branch has the fix. So the head
-// at the thaw is a floor: no older commit departs, runs on canaries or passes a gate.
+// at the thaw is a floor: no older commit departs, runs on canaries or passes a gate. A force push can set one too: see rewrites.go.
 
 const (
 	// untilThawed is the time at which the floor settles, for as long as the service is frozen.
@@ -139,7 +139,7 @@ func (svc *Service) obsoleteBecause(stage int, release *api.Release) (reasons []
 	}
 	// A stage that has the release's commit already is being taken back on purpose.
 	if floor := svc.Commit(svc.Floor()); floor != nil && offered.tip.GetSeq() < floor.Seq && !running.Has(offered.tip) {
-		reasons = append(reasons, fmt.Sprintf("it may have the fault that was rolled back, since it is older than commit %s", fleet.Short(floor.Id)))
+		reasons = append(reasons, fmt.Sprintf("it may have the fault that was rolled back, or predate a force push, since it is older than commit %s", fleet.Short(floor.Id)))
 	}
 	return reasons
 }

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -44,7 +46,20 @@ func (s *State) holdCommit(svc *Service, by string, order *api.CommitOrder) erro
 	return nil
 }
 
+// freeDropped ends the hold of a commit that is not on the branch, so that it ships if it is pushed again.
+func (s *State) freeDropped(svc *Service, by string, c *api.Commit, reason string) error {
+	if heir := svc.heirOf(c); heir != nil {
+		return reject(Conflict, "a force push dropped commit %s, and its hold has passed to %s: run `fleetwave free %[2]s`", fleet.Short(c.Id), fleet.Short(heir.Id))
+	}
+	svc.endDroppedHolds(c)
+	s.record(by, "freed commit %s of %s%s", fleet.Short(c.Id), svc.Name(), suffix(": ", reason))
+	return nil
+}
+
 func (s *State) freeCommit(svc *Service, by string, order *api.CommitOrder) error {
+	if c, _ := svc.FindCommit(order.Commit); c.GetDropped() && c.HoldOrder != nil {
+		return s.freeDropped(svc, by, c, order.Reason)
+	}
 	e, err := svc.waitingEntry(order.Commit)
 	switch reason := e.HoldReason(); {
 	case err != nil:
@@ -54,11 +69,40 @@ func (s *State) freeCommit(svc *Service, by string, order *api.CommitOrder) erro
 	case reason == api.Hold_REASON_NEEDS && e.Status == judge.Conflicting:
 		return reject(Conflict, "git cannot take commit %s without %s: free that first", fleet.Short(e.Id), fleet.ShortIDs(e.Hold.Needs))
 	case reason == api.Hold_REASON_NEEDS:
-		e.Commit.Hold = nil // Its Depends-On trailer no longer counts.
+		e.FreedFrom, e.Commit.Hold = slices.Concat(e.FreedFrom, e.Hold.Needs), nil
+	}
+	if e.HoldOrder != nil {
+		svc.endDroppedHolds(e.Commit)
 	}
 	overtaken := e.Out && e.Hold.Reason != api.Hold_REASON_SUSPECT && e.Hold.Guard == api.Hold_GUARD_UNSPECIFIED
 	e.HoldOrder, e.Trial = nil, judge.Free(e.Trial, overtaken, by, svc.headSeq(), s.data.Now)
 	s.announceHold(svc, e.Commit, "freed")
 	s.record(by, "freed commit %s of %s%s", fleet.Short(e.Id), svc.Name(), suffix(": ", order.Reason))
 	return nil
+}
+
+// heldIn returns a commit that an operator holds and that a release has, or nil.
+func (svc *Service) heldIn(release *api.Release) *api.Commit {
+	contents := svc.ContentsOf(release)
+	return at(svc.Commits, slices.IndexFunc(svc.Commits, func(c *api.Commit) bool {
+		return c.HoldOrder != nil && contents.mayHave(c) && !svc.branch.Live(c)
+	}))
+}
+
+// checkHolds refuses to ship a held commit. If the order names no commit, it is enough that one tree without any gave the same bytes.
+func (svc *Service) checkHolds(build string, named *api.Commit) error {
+	origins := svc.originsOf(build)
+	if named != nil {
+		origins = []*api.Release{{Commit: named.Id, Without: named.Without}}
+	}
+	var held *api.Commit
+	for _, origin := range origins {
+		if held = svc.heldIn(origin); held == nil {
+			break
+		}
+	}
+	if held == nil {
+		return nil
+	}
+	return reject(Conflict, "build %s has commit %s, which %s holds: run `fleetwave free %[2]s` first", fleet.Short(build), fleet.Short(held.Id), held.HoldOrder.By)
 }

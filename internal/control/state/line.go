@@ -65,7 +65,7 @@ func (svc *Service) describeBranch() *judge.Branch {
 // operator has shipped its build, or a force push has queued it again.
 func (svc *Service) liveCommits() func(*api.Commit) bool {
 	var rolling Contents
-	if r := svc.Running(); r.GetToSeq() != 0 && r.StageIndex == 0 {
+	if r := svc.Running(); r != nil && r.StageIndex == 0 {
 		rolling = svc.ContentsOf(r.Release)
 	}
 	stable, shippedBefore := svc.ContentsOf(svc.Stable()), map[string]bool{}

@@ -71,7 +71,7 @@ func (s *State) whyNotRevert(svc *Service, e *judge.Entry) string {
 	case slices.ContainsFunc(e.Reverts, func(id string) bool { return svc.CommitByID(id).GetRevertedWith() != "" }):
 		return "it reverts another culprit, which undoing it would bring back"
 	case e.Seq > svc.ShippedSeq && e.Seq <= svc.Floor():
-		return "it may be the fix for a build that was rolled back, whose fault undoing it would bring back: merge a fix"
+		return "it may be the fix for a build that was rolled back, whose fault undoing it would bring back, or a live commit that was rewritten: merge a fix"
 	case recent >= limit && e.Convicted || e.Revert.GetRefusal() == overTheLimit: // People have been told to deal with it, so time does not change this.
 		return overTheLimit
 	}
@@ -210,10 +210,17 @@ func (s *State) finishRevert(svc *Service, builder string, done *api.FinishRever
 func (s *State) noteReverts(svc *Service, revert *api.Commit) {
 	var reverted []*api.Commit
 	for _, id := range revert.Reverts {
-		if c := svc.CommitByID(id); c != nil && c != revert && !c.Dropped && c.RevertedBy == "" {
-			c.RevertedBy = revert.Id
-			reverted = append(reverted, c)
+		c := svc.CommitByID(id)
+		if heir := svc.heirOf(c); heir != nil && sameTitle(heir, c) {
+			c = heir // A revert that is rebased goes on naming the old id.
 		}
+		if c == nil || c == revert || c.Dropped || c.RevertedBy != "" {
+			continue
+		}
+		if c.RevertedBy = revert.Id; c.HoldOrder != nil {
+			svc.endDroppedHolds(c)
+		}
+		reverted = append(reverted, c)
 	}
 	slices.SortFunc(reverted, func(a, b *api.Commit) int { return cmp.Compare(a.Seq, b.Seq) })
 	i := slices.IndexFunc(reverted, func(c *api.Commit) bool {

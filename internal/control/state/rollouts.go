@@ -79,6 +79,9 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 	if err != nil {
 		return nil, err
 	}
+	if err := svc.checkHolds(build.Id, commit); err != nil {
+		return nil, err
+	}
 	running := svc.Running()
 	switch {
 	case svc.FrozenBecause != "" && !req.DespiteFreeze:

@@ -1,0 +1,156 @@
+package state
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// This file follows a force push. A change that it drops can come back under its own id, inside a merge, or rebased. If it was held,
+// whichever commit brings it back is held by the same order. If it was live, no commit from before its return may ship.
+
+// dropAfter takes the commits after a fork off the branch. It returns those that no next release was to lack: the live ones, and those
+// up to the floor.
+func (svc *Service) dropAfter(fork string) (needed []*api.Commit) {
+	var dropped []*api.Commit
+	forkSeq := svc.CommitByID(fork).GetSeq()
+	for _, c := range svc.Commits {
+		if c.Dropped || c.Seq <= forkSeq {
+			continue
+		}
+		if dropped = append(dropped, c); c.HoldOrder != nil {
+			svc.keepHold(c)
+		} else if !c.Ignored && (svc.branch.Live(c) || c.Seq <= svc.FloorSeq) {
+			needed = append(needed, c)
+		}
+	}
+	for _, c := range dropped {
+		c.Dropped = true
+	}
+	svc.Head, svc.Next = fork, nil
+	svc.forgetDroppedReverts()
+	return needed
+}
+
+// raiseFloorOverRewrite puts the floor at the first of some new commits by which every needed one has come back. If any cannot be
+// recognised, it may be in any of them, so the floor is at the tip. Partial means that the tip has yet to be reported.
+func (s *State) raiseFloorOverRewrite(svc *Service, needed, added []*api.Commit, partial bool) {
+	added = slices.DeleteFunc(slices.Clone(added), (*api.Commit).GetIgnored)
+	var floor *api.Commit
+	for _, floor = range added {
+		if i := slices.IndexFunc(needed, func(old *api.Commit) bool { return old.Id == floor.Id || sameTitle(old, floor) }); i >= 0 {
+			needed = slices.Delete(needed, i, i+1)
+		}
+		// A title that comes again does not tell which of the two commits is the old one.
+		if len(needed) == 0 && !slices.ContainsFunc(added, func(c *api.Commit) bool { return c.Seq > floor.Seq && sameTitle(c, floor) }) {
+			break
+		}
+	}
+	switch {
+	case len(needed) > 0 && partial:
+		svc.UnreadSinceMs = s.data.Now.FleetMs // Until then the floor follows the head.
+	case len(needed) == 0 || len(added) > 1: // A lone new commit has none before it to keep back, and may be left out if it fails.
+		svc.FloorSeq = floor.Seq
+	}
+}
+
+// parts returns the commits whose changes make up a commit's: those that it has merged, or else itself.
+func parts(c *api.Commit) []*api.Commit {
+	if len(c.MergedCommits) > 0 {
+		return c.MergedCommits
+	}
+	return []*api.Commit{c}
+}
+
+// sameTitle reports whether one commit looks like another that has been rebased or amended.
+func sameTitle(a, b *api.Commit) bool {
+	return a.Subject != "" && a.Subject == b.Subject && a.Author == b.Author
+}
+
+// hasID reports whether a commit is the one with an id, or has merged it.
+func hasID(c *api.Commit, id string) bool { return c.Id == id || slices.Contains(c.Merged, id) }
+
+// keepHold remembers the order on a commit that is about to be dropped.
+func (svc *Service) keepHold(c *api.Commit) {
+	kept := &api.DroppedHold{Commit: &api.Commit{Id: c.Id, Merged: c.Merged, HoldOrder: c.HoldOrder}}
+	// Once its revert has shipped, its change may be landed again. So only the very commit stays held.
+	if svc.CommitByID(c.RevertedBy).GetShippedIn() == "" {
+		kept.Before = svc.Change(c).Before
+		for _, part := range parts(c) {
+			if !svc.titleIsCommon(part) {
+				kept.Commit.MergedCommits = append(kept.Commit.MergedCommits, &api.Commit{Id: part.Id, Subject: part.Subject, Author: part.Author})
+			}
+		}
+	}
+	others := slices.DeleteFunc(svc.DroppedHolds, func(h *api.DroppedHold) bool { return h.Commit.Id == c.Id })
+	svc.DroppedHolds = append(others, kept)
+}
+
+// titleIsCommon reports whether a held commit's author has used its subject for one that is not held, as a bot does.
+func (svc *Service) titleIsCommon(held *api.Commit) bool {
+	isNamesake := func(part *api.Commit) bool { return part.Id != held.Id && sameTitle(part, held) }
+	return slices.ContainsFunc(svc.Commits, func(c *api.Commit) bool {
+		return c.HoldOrder == nil && !c.Dropped && slices.ContainsFunc(parts(c), isNamesake)
+	})
+}
+
+// bringsBack reports whether a commit has any of the change of a dropped one.
+func bringsBack(c *api.Commit, h *api.DroppedHold) bool {
+	stays := func(id string) bool { return !slices.Contains(c.Reverts, id) }
+	isBack := func(id string) bool { return hasID(c, id) && stays(id) }
+	isRebased := func(old *api.Commit) bool {
+		return slices.ContainsFunc(parts(c), func(part *api.Commit) bool { return sameTitle(part, old) && stays(part.Id) })
+	}
+	held := h.Commit
+	return stays(held.Id) && (isBack(held.Id) || slices.Contains(c.Restores, held.Id) ||
+		slices.ContainsFunc(held.Merged, isBack) || slices.ContainsFunc(held.MergedCommits, isRebased))
+}
+
+// inheritedHold returns the order that holds a commit which a builder has just reported, or nil.
+func (svc *Service) inheritedHold(reported *api.Commit) *api.HoldOrder {
+	for _, h := range slices.Backward(svc.DroppedHolds) {
+		if !reported.Ignored && bringsBack(reported, h) {
+			return h.Commit.HoldOrder
+		}
+	}
+	return nil
+}
+
+// heirOf returns the commit on the branch that has taken over the hold of a dropped one, or nil.
+func (svc *Service) heirOf(dropped *api.Commit) *api.Commit {
+	if !dropped.GetDropped() || dropped.HoldOrder == nil {
+		return nil
+	}
+	return at(svc.Commits, slices.IndexFunc(svc.Commits, func(c *api.Commit) bool {
+		return !c.Dropped && c.RevertedBy == "" && proto.Equal(c.HoldOrder, dropped.HoldOrder)
+	}))
+}
+
+// endDroppedHolds takes a held commit that has been freed or reverted, and ends the holds that it has inherited.
+func (svc *Service) endDroppedHolds(heir *api.Commit) {
+	order := heir.HoldOrder
+	svc.DroppedHolds = slices.DeleteFunc(svc.DroppedHolds, func(h *api.DroppedHold) bool {
+		return proto.Equal(h.Commit.HoldOrder, order) || bringsBack(heir, h)
+	})
+	for _, c := range svc.Commits {
+		if c.Dropped && !slices.ContainsFunc(svc.DroppedHolds, func(h *api.DroppedHold) bool { return h.Commit.Id == c.Id }) {
+			c.HoldOrder = nil
+		}
+	}
+}
+
+// HeldChanges returns the changes that builders must look for in new commits: the held ones that have been dropped and, if a force
+// push is about to be reported, those that it may drop.
+func (svc *Service) HeldChanges(forcePush bool) (changes []*api.Change) {
+	for _, h := range svc.DroppedHolds {
+		changes = append(changes, &api.Change{Commit: h.Commit.Id, Before: h.Before})
+	}
+	for _, c := range svc.Commits {
+		if forcePush && c.HoldOrder != nil && !c.Dropped && svc.CommitByID(c.RevertedBy).GetShippedIn() == "" {
+			changes = append(changes, svc.Change(c))
+		}
+	}
+	return changes
+}
