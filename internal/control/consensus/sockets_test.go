@@ -67,8 +67,9 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// This test runs in real time, so it is not parallel. The others run in virtual time, and can stall the whole process for longer than a
+// heartbeat may take.
 func TestOnRealSocketsAndDisks(t *testing.T) {
-	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	authority, memberList := identity.NewAuthority(), new(api.MemberList)
