@@ -94,6 +94,7 @@ func (pv *prover) attestFailure(c *api.Challenge) (statement string, met bool) {
 
 // attestHealth reports whether the release is as healthy here as the challenge says, with a statement for the log.
 func (pv *prover) attestHealth(c *api.Challenge) (statement string, met bool) {
+	pv.doubtAdoptedCandidate()
 	p := pv.serving()
 	healthyFor := time.Duration(pv.supervisor.AtNs - p.GetHealthySinceNs())
 	switch {

@@ -78,12 +78,13 @@ func (f *failures) noteLoss(wanted *api.Program, r *api.Release) {
 const lostItsSupervisor = "was running when its supervisor was killed"
 
 // doubtAdoptedCandidate has a candidate that has outlived its supervisor count as failed, with the host's excuse. It is then replaced as
-// it serves, and if it is what kills supervisors, it will do so again.
+// it serves, and if it is what kills supervisors, it will do so again. Meanwhile its health proves nothing, so it serves no bake.
 func (f *failures) doubtAdoptedCandidate() {
 	if p := f.serving(); p.GetAdoptedNs() != 0 && !faulty(p) && f.isCandidate(p) && !exclusive(p.Release, p.Release) {
 		f.supervisor = proto.CloneOf(f.supervisor)
 		p = f.serving()
 		p.Fault, p.Ran, p.FaultNs, p.Why = api.Program_FAULT_HOST, true, p.AdoptedNs, lostItsSupervisor
+		p.Unchecked, p.HealthySinceNs = true, 0
 	}
 }
 

@@ -23,6 +23,7 @@ func (m *Machine) Report() *api.ServiceReport {
 	if p := m.serving(); p != nil {
 		addFact(true, api.Fact_KIND_SERVES, p.GetRelease().GetId())
 		addFact(p.Healthy && !p.Unchecked, api.Fact_KIND_HEALTHY, p.GetRelease().GetId())
+		addFact(p.Healthy && p.Unchecked || m.supervisor.Unresponsive, api.Fact_KIND_UNCHECKED, "")
 	}
 	for _, r := range m.memory.Records {
 		addFact(r.Started, api.Fact_KIND_STARTED, r.Rollout)
