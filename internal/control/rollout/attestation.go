@@ -70,6 +70,7 @@ func (p *progress) takeProofs(batch *api.ProofBatch) {
 	if p.attestation != nil {
 		p.attestation.take(p.term, batch)
 	}
+	p.earlyBake.take(p.term, batch)
 	p.accusation.failure.take(p.term, batch)
 	p.accusation.worseTraffic.take(p.term, batch)
 }

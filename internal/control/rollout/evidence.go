@@ -133,9 +133,14 @@ func (p *progress) controlIsFailing(stableFailed *roaring.Bitmap) bool {
 	if near := roaring.And(control, p.hostsInRegions(p.state.RegionsOf(p.failed))); !near.IsEmpty() {
 		control = near
 	}
-	failing := roaring.AndNot(p.reports.hostsWithAny(p.Service, api.Fact_KIND_SERVES), p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY))
+	failing := roaring.AndNot(p.reports.hostsWithAny(p.Service, api.Fact_KIND_SERVES), p.reports.mayBeHealthy(p.Service))
 	failing.Or(stableFailed)
 	return 2*int(control.AndCardinality(failing)) > count(control)
+}
+
+// mayBeHealthy returns the hosts that are healthy or cannot tell. Neither is evidence of a failure.
+func (r *reports) mayBeHealthy(service string) *roaring.Bitmap {
+	return roaring.Or(r.hostsWithAny(service, api.Fact_KIND_HEALTHY), r.hostsWithAny(service, api.Fact_KIND_UNCHECKED))
 }
 
 // accusers returns the hosts on which the release fails and the stable one does not.
@@ -245,7 +250,7 @@ func (v *recentVerdict) failedAfresh(t *term, svc *state.Service) *roaring.Bitma
 	default:
 		v.backOnStable = roaring.Or(v.backOnStable, t.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, v.stable.GetId()))
 		if atLimit := roaring.And(v.backOnStable, failures.atLeast(fleet.MaxFailuresReported)); !atLimit.IsEmpty() {
-			afresh.Or(roaring.AndNot(atLimit, t.reports.hostsWithAny(svc.Name(), api.Fact_KIND_HEALTHY)))
+			afresh.Or(roaring.AndNot(atLimit, t.reports.mayBeHealthy(svc.Name())))
 		}
 	}
 	return afresh

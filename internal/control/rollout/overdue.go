@@ -13,7 +13,7 @@ import (
 const checkRecallsEvery = time.Second
 
 // A rollbackTracker follows one service's hosts back from its rollbacks, and finds those that miss the rollback deadline.
-// The replicated state lists the rollbacks, as recalls. A new leader learns the rest again from the hosts' reports.
+// The replicated state lists the rollbacks, as recalls, each with the hosts that have yet to come back.
 type rollbackTracker struct {
 	*term
 	nextCheck time.Duration
@@ -31,6 +31,8 @@ func keyOf(recall *api.Recall) string { return recall.Rollout + recall.Release }
 type unreturnedHosts struct {
 	all     *roaring.Bitmap
 	overdue *roaring.Bitmap // those that have missed the deadline
+	// unrecorded means that the recall may still list hosts that are back.
+	unrecorded bool
 }
 
 func (t *rollbackTracker) update(svc *state.Service) {
@@ -68,7 +70,9 @@ func (t *rollbackTracker) updateRecall(svc *state.Service, recall *api.Recall, h
 	if recall.Release != svc.Stable().GetId() && recall.Release != svc.GoalView().Candidate.GetId() {
 		stillServing = roaring.And(t.state.Members(svc), t.reports.hosts(svc.Name(), api.Fact_KIND_SERVES, recall.Release))
 	}
+	before := count(hosts.all)
 	hosts.all.And(roaring.Or(offGoal, stillServing))
+	hosts.unrecorded = hosts.unrecorded || count(hosts.all) < before
 	if t.now() < fleet.Millis(recall.DueFleetMs) {
 		return
 	}
@@ -78,6 +82,21 @@ func (t *rollbackTracker) updateRecall(svc *state.Service, recall *api.Recall, h
 	if !recall.Superseded {
 		hosts.overdue.Or(roaring.And(hosts.all, t.state.Counted(svc)))
 	}
+}
+
+// recordReturns returns the command that takes the hosts that are back out of a recall, or nil if none lists any.
+func (t *rollbackTracker) recordReturns(svc *state.Service) *api.Command {
+	for _, recall := range svc.Recalls {
+		hosts := t.byRecall[keyOf(recall)]
+		if hosts == nil || !hosts.unrecorded {
+			continue
+		}
+		if hosts.unrecorded = !roaring.AndNot(state.Hosts(recall.Hosts), hosts.all).IsEmpty(); hosts.unrecorded {
+			left := &api.Recall{Rollout: recall.Rollout, Release: recall.Release, Hosts: fleet.EncodeHosts(hosts.all)}
+			return &api.Command{Kind: &api.Command_NarrowRecall{NarrowRecall: left}}
+		}
+	}
+	return nil
 }
 
 // awaitsHosts reports whether some host has yet to come back from a rollback.

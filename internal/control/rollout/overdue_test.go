@@ -94,3 +94,20 @@ func TestNoWaveKeepsPermitsFromAHostThatIsAboutToMissItsRollback(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLeaderKnowsWhichHostsCameBackFromARollback(t *testing.T) {
+	r := newRig(t, 4, &api.Policy{RollbackDeadlineMs: 60_000})
+	r.ending(r.ship("v1"))
+	r.ending(r.ship("v2"))
+	r.hosts[0].dead = true
+	r.order(rollback())
+	r.runFor(20 * time.Second)
+	r.hosts[1].dead = true
+
+	r.elect()
+	r.runFor(time.Minute)
+	status := r.leader.Status(r.Svc())
+	if want := []string{"h1"}; !slices.Equal(status.Overdue.GetSilentNames(), want) || !slices.Equal(status.Unreturned.GetNames(), want) {
+		t.Errorf("{%v} are overdue, and {%v} have not returned; want %v", status.Overdue, status.Unreturned, want)
+	}
+}

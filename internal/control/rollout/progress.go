@@ -56,6 +56,7 @@ type progress struct {
 	firstHost   firstHost
 	control     controlHistory
 	limits      limitChecks
+	earlyBake   earlyBake
 	attestation *attestation
 	accusation  accusation
 

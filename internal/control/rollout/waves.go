@@ -162,6 +162,9 @@ func (p *progress) finishWave() (d decision, finished bool) {
 		return decision{wait: waitf("a second host to run the build for as long as the one on which it failed (%s)",
 			p.exampleHost(p.failed))}, false
 	}
+	if d, proven := p.proveEarlyBake(bakeEnds, need); !proven {
+		return d, false
+	}
 	if pending := p.pendingComparison(bakeEnds, (*api.Comparison).GetPassIfMissing); pending != "" {
 		return decision{wait: waitf("the comparison %s after %s", pending, name)}, false
 	}

@@ -337,6 +337,9 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.endCanaryRound(svc, kind.EndCanaryRound)
 	case *api.Command_RestartSoak:
 		return nil, s.restartSoak(svc, int(kind.RestartSoak), cmd.SoakFailures)
+	case *api.Command_NarrowRecall:
+		svc.narrowRecall(kind.NarrowRecall)
+		return nil, nil
 	case *api.Command_LetSwitch:
 		return nil, s.letSwitch(svc, kind.LetSwitch)
 	case *api.Command_IgnoreHosts:
