@@ -25,19 +25,12 @@ func (a *app) backupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			// A stream is not retried, so first find a controller that has a leader.
+			// A stream goes to a single controller, so first find a controller that has a leader.
 			if err := a.client.RefreshMemberList(ctx); err != nil {
 				return err
 			}
-			in, err := a.client.Backup(ctx, &api.BackupRequest{})
+			backup, err := a.client.ReadBackup(ctx)
 			if err != nil {
-				return err
-			}
-			var backup []byte
-			for in.Receive() {
-				backup = append(backup, in.Msg().Data...)
-			}
-			if err := errors.Join(in.Err(), in.Close()); err != nil {
 				return err
 			}
 			if err := atomicfile.WriteFile(file, backup, 0o600); err != nil {

@@ -441,7 +441,7 @@ func TestARunningNodeRenewsWhenThatFallsDue(t *testing.T) {
 }
 
 func (s *stage) GetRoster(context.Context, *api.GetRosterRequest) (*api.Signed, error) {
-	return s.Sign(&api.MemberList{Version: 1 << 20, RevokedKeys: [][]byte{[]byte("the stolen relay")}}), nil
+	return s.Sign(&api.MemberList{Version: 1 << 20, Servers: s.servers, RevokedKeys: [][]byte{[]byte("the stolen relay")}}), nil
 }
 
 func TestAHostHearsOfARevocationThatItsRelayKeepsFromIt(t *testing.T) {
