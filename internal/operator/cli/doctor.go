@@ -21,12 +21,16 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/operator/diagnosis"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
 const (
 	probeTimeout = 5 * time.Second
+	// electionPatience is how long doctor waits for a leader to be elected and to hear the other nodes.
+	electionPatience = fleet.ClientPatience + fleet.ReportLife
+	surveyPause      = 250 * time.Millisecond
 	// maxSkew is the clock difference at which doctor warns. A wrong clock confuses people and shortens the life of
 	// tokens, although no rollout decision depends on it.
 	maxSkew      = time.Minute
@@ -76,13 +80,11 @@ func (a *app) doctorCommand() *cobra.Command {
 				return err
 			}
 			c := &checkup{app: a}
-			asked := clock.Wall()
-			survey := diagnosis.TakeSurvey(ctx, a.id, probeTimeout)
-			var status *api.StatusResponse
-			if survey.Leader != nil {
-				status, _ = c.client.GetStatus(ctx, &api.StatusRequest{})
-			}
-			c.problems(diagnosis.Diagnose(survey, status.GetServices()))
+			var asked time.Time
+			survey, status := c.diagnose(ctx, func() *diagnosis.Survey {
+				asked = clock.Wall()
+				return diagnosis.TakeSurvey(ctx, a.id, probeTimeout)
+			})
 			c.credentials()
 			if dataDir != "" {
 				c.disk(dataDir)
@@ -112,6 +114,35 @@ func (a *app) doctorCommand() *cobra.Command {
 	cmd.Flags().StringVar(&hostName, "host", "", "check the containment of programs on this `host` only (default: the first "+
 		strconv.Itoa(maxHostsAsked)+" hosts)")
 	return cmd
+}
+
+// diagnose waits out an election, and reports what is wrong now. A fleet whose state cannot be learnt never passes for a sound one.
+func (c *checkup) diagnose(ctx context.Context, takeSurvey func() *diagnosis.Survey) (*diagnosis.Survey, *api.StatusResponse) {
+	for began := time.Now(); ; {
+		var status *api.StatusResponse
+		var err error
+		survey := takeSurvey()
+		if survey.Leader != nil {
+			status, err = c.client.GetStatus(ctx, &api.StatusRequest{})
+		}
+		problems := diagnosis.Diagnose(survey, status.GetServices())
+		electing := survey.InElection(problems)
+		if electing && time.Since(began) < electionPatience && wait.Sleep(ctx, surveyPause) {
+			continue
+		}
+		if c.problems(problems); c.wasRead("services", err) && electing && survey.Leader != nil {
+			c.find(problem, "services", "their state is unknown, since no controller has led for long enough to hear the hosts")
+		}
+		return survey, status
+	}
+}
+
+// wasRead reports whether a call succeeded, and makes a problem of it if not.
+func (c *checkup) wasRead(subject string, err error) bool {
+	if err != nil {
+		c.find(problem, subject, "their state could not be read: %s", client.Message(err))
+	}
+	return err == nil
 }
 
 // problems reports what status and the dashboard show too. The other checks look for what may go wrong later.
@@ -235,7 +266,10 @@ func (c *checkup) containment(ctx context.Context, name string) {
 		}
 		nodes = append(nodes, host.Node)
 	} else {
-		list, _ := c.client.ListHosts(ctx, &api.ListHostsRequest{Limit: maxHostsAsked})
+		list, err := c.client.ListHosts(ctx, &api.ListHostsRequest{Limit: maxHostsAsked})
+		if !c.wasRead("hosts", err) {
+			return
+		}
 		for _, host := range list.GetHosts() {
 			if host.Present {
 				nodes = append(nodes, host.Node)
@@ -276,7 +310,10 @@ func (c *checkup) hosts(ctx context.Context, leader *api.DescribeResponse, servi
 	}
 
 	// A host's own errors, such as a full disk or a port in use, appear here.
-	troubled, _ := c.client.ListHosts(ctx, &api.ListHostsRequest{OnlyTroubled: true, Limit: maxProblemsShown})
+	troubled, err := c.client.ListHosts(ctx, &api.ListHostsRequest{OnlyTroubled: true, Limit: maxProblemsShown})
+	if !c.wasRead("troubled hosts", err) {
+		return
+	}
 	for _, h := range troubled.GetHosts() {
 		if !h.Present {
 			c.find(warning, h.Node.Name, "%s; check that its agent runs, at %s", hostState(h), h.Node.Address)

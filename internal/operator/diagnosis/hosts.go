@@ -15,6 +15,8 @@ var newLeader = Problem{
 	Kind: Node, Subject: "leader", Title: "A controller has just begun to lead", Detail: "It has yet to hear from all the other nodes.",
 }
 
+func isNewLeader(p Problem) bool { return p.Title == newLeader.Title }
+
 // silentHosts returns one problem for the silent hosts of all services, since a host usually belongs to several.
 func silentHosts(services []*api.ServiceStatus) []Problem {
 	p := Problem{Kind: Stuck, Subject: "hosts", Next: "start the agent, or take the host out of the count with " + excludeCommand}

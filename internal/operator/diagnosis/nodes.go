@@ -113,6 +113,12 @@ func (s *Survey) votes() (voting, voters, majority int) {
 	return voting, voters, voters/2 + 1
 }
 
+// InElection reports whether the problems say too little, because a majority is choosing its leader or that one has yet to hear the other nodes.
+func (s *Survey) InElection(problems []Problem) bool {
+	voting, _, majority := s.votes()
+	return s.Leader == nil && voting >= majority || slices.ContainsFunc(problems, isNewLeader)
+}
+
 // fault says what is wrong with a controller, why, and what to do. All three are empty if nothing is.
 func (c Controller) fault() (what, why, next string) {
 	switch {
@@ -155,6 +161,9 @@ func (s *Survey) controllerProblems() (problems []Problem) {
 	voting, voters, majority := s.votes()
 	outlook := fmt.Sprintf("Rollouts go on, with %d of %d controllers voting", voting, voters) +
 		when(voting <= majority, ", but the loss of one more controller would stop all rollouts")
+	if voting < majority {
+		outlook = fmt.Sprintf("Only %d of %d controllers are seen to vote, and rollouts need %d", voting, voters, majority)
+	}
 	for _, c := range s.Controllers {
 		if what, why, next := c.fault(); what != "" {
 			grave := c.Answer == s.Leader && c.Answer.UnsecuredBecause != ""

@@ -63,8 +63,8 @@ func Diagnose(nodes *Survey, services []*api.ServiceStatus) []Problem {
 		problems = append(problems, serviceProblems(s)...)
 	}
 	problems = slices.Concat(problems, forgottenExclusions(services), stuckRollouts(services, problems))
-	if isNew := func(p Problem) bool { return p.Title == newLeader.Title }; slices.ContainsFunc(problems, isNew) {
-		problems = append(slices.DeleteFunc(problems, isNew), newLeader) // It is said once.
+	if slices.ContainsFunc(problems, isNewLeader) {
+		problems = append(slices.DeleteFunc(problems, isNewLeader), newLeader) // It is said once.
 	}
 	slices.SortStableFunc(problems, func(a, b Problem) int { return cmp.Compare(a.rank(), b.rank()) })
 	return problems
