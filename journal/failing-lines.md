@@ -35,3 +35,22 @@ The rewrite was also run over 601 shell scripts of a Debian system. It changed 8
 
 On a real builder, `yes | head -1` and `seq 1000000 | grep -q 5` still pass, so the sandbox does not leave SIGPIPE ignored. Functions are still left alone, and the manual now says so:
 a pipeline's trap cannot tell whether its function was called as a condition.
+
+## Bash and checks
+
+That imitation of `pipefail` let failing tests ship in five ways (CN1 to CN4, K10), and has gone. Bash runs the script with `-e`, `pipefail` and `inherit_errexit`.
+
+| Option | Why not |
+|---|---|
+| Bash alone | It misses `a && b`, `echo $(a)`, `a & wait` and `f \|\| exit 1`, and fails `yes \| head`. |
+| Bash, and refuse all of those | `make && make test` and `-X v=$(git describe)` are in most scripts. |
+| A `DEBUG` or `ERR` trap | It cannot tell a handled failure from another, and a script's own trap replaces it. |
+| A signal from a failing substitution | It cannot be handled by `\|\| true`. A file carries the failure instead. |
+| **Bash, with checks inserted, and a refusal for the rest** | |
+
+Only the last was built. The script is no longer printed anew: its bytes and line numbers stay. Status 141 is excused only if the pipe has no reader, which `read -t 0` can ask of its writing end.
+A program that ignores SIGPIPE and exits with 1, as Python does, cannot be told from failing tests, and fails. `echo` still treats backslashes as the builder's `sh` does.
+
+Of 316 shell scripts of a Debian system, 310 were accepted, and `bash -n` read them all with their checks. Three had a group in a condition, one a job without `wait`, one nested backquotes, and one did not parse.
+
+Still unseen: a failure inside `eval`, a trap or another script, in `>(...)` after its command has ended, and in a job that is still running when a script that has a `kill` ends, or calls `exit`.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os/exec"
 	"strings"
 	"sync"
 	"syscall"
@@ -17,6 +18,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/sandbox"
+	"github.com/fleetwave/fleetwave/internal/support/script"
 	"github.com/fleetwave/fleetwave/internal/support/tail"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -386,20 +388,26 @@ func (a attempt) checkOut(ctx context.Context) ([]externalFile, error) {
 func (a attempt) timeout() time.Duration { return fleet.Millis(a.service.Source.BuildTimeoutMs) }
 
 // shell runs one of the service's commands in the checkout, and returns the end of its output.
-func (a attempt) shell(ctx context.Context, command string) (output string, timedOut, diskFull bool, err error) {
+func (a attempt) shell(ctx context.Context, command string, purpose script.Purpose) (output string, timedOut, diskFull bool, err error) {
+	args, err := script.Args(command, purpose)
+	if err != nil {
+		return "", false, false, fmt.Errorf("a command under source %w. Correct the service file, and apply it", err)
+	} else if _, err := exec.LookPath(args[0]); err != nil {
+		return "", false, false, fmt.Errorf("install bash on this builder: %w", err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, a.timeout())
 	defer cancel()
 	last := tail.Buffer{MaxBytes: tailBytes}
 	out := io.MultiWriter(&last, a.log)
 	account := a.tree.account.online().with("FLEETWAVE_COMMIT="+a.commit, "FLEETWAVE_SERVICE="+a.service.Name)
 	stopWatching := watchDisk(a.tree.dir)
-	err = account.run(ctx, a.tree.dir, out, out, shellArgs(command)...)
+	err = account.run(ctx, a.tree.dir, out, out, args...)
 	return last.String(), ctx.Err() != nil, stopWatching(), err
 }
 
 // runBuildCommand runs source.build. If that fails, it decides whether the commit or this builder is at fault.
 func (a attempt) runBuildCommand(ctx context.Context) error {
-	output, timedOut, diskFull, err := a.shell(ctx, a.service.Source.BuildCommand)
+	output, timedOut, diskFull, err := a.shell(ctx, a.service.Source.BuildCommand, script.Build)
 	exit, exited := errors.AsType[*sandbox.ExitError](err)
 	switch {
 	case err == nil:
@@ -422,7 +430,7 @@ func (a attempt) runVerifyCommand(ctx context.Context) error {
 	if a.service.Source.VerifyCommand == "" {
 		return nil
 	}
-	output, _, diskFull, err := a.shell(ctx, a.service.Source.VerifyCommand)
+	output, _, diskFull, err := a.shell(ctx, a.service.Source.VerifyCommand, script.Verify)
 	if err == nil {
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/script"
 )
 
 // The limits on what a service may set.
@@ -153,6 +154,10 @@ func CheckService(s *api.Service) error {
 		for _, path := range src.InOrder {
 			need(filepath.IsLocal(strings.TrimPrefix(path, "!")), "source.in_order has %q, and must have paths inside the repository", path)
 		}
+		_, unsafeBuild := script.Args(src.BuildCommand, script.Build)
+		need(unsafeBuild == nil, "source.build %v", unsafeBuild)
+		_, unsafeVerify := script.Args(src.VerifyCommand, script.Verify)
+		need(unsafeVerify == nil, "source.verify %v", unsafeVerify)
 		problems = append(problems, checkForge(src))
 		need(src.PushCredential == "" || filepath.IsAbs(src.PushCredential),
 			"source.push_credential must be the absolute path of a file on the builders, and not the secret itself")

@@ -37,7 +37,7 @@ func sourceFields(s *api.Source) fields {
 		"repository": text(&s.Repository),
 		// Every commit on its first-parent line ships. Default: `main`.
 		"branch": text(&s.Branch),
-		// Run by `sh -e` in a new checkout. Leave it out, with `output`, if your own CI builds.
+		// Run by `bash -e -o pipefail` in a new checkout. Leave it out, with `output`, if your own CI builds.
 		"build": text(&s.BuildCommand),
 		// The file or folder that the build leaves. A symlink or the whole checkout is uploaded without deltas.
 		"output": text(&s.Output),

@@ -1,0 +1,104 @@
+# These functions make the checks that script.go puts between a script's commands. Bash reads this file before the script.
+
+# `echo` treats backslashes as it does in this machine's sh.
+[[ $(sh -c 'echo "\\n"') ]] || shopt -s xpg_echo
+
+# Succeeds if the command before it has failed, and the script has not said `set +e`.
+fleetwave_failed() {
+	fleetwave_status=$?
+	[[ $fleetwave_status != 0 && $- == *e* ]]
+}
+
+# Gives $? its earlier value.
+fleetwave_resume() { return "$fleetwave_status"; }
+
+# A writer runs in a subshell. The shell around it outlives a failure, to see whether the reader had finished.
+fleetwave_around() {
+	fleetwave_status=$? fleetwave_options=$-
+	set +e
+}
+
+fleetwave_inside() {
+	[[ $fleetwave_options != *e* ]] || set -e
+	return "$fleetwave_status"
+}
+
+# Status 141 is SIGPIPE. The writing end of a pipe counts as readable only once it has no reader.
+fleetwave_wrote() {
+	local status=$?
+	[[ $status == 141 ]] && read -r -t 0 <&1 || return "$status"
+}
+
+# A substitution that fails leaves a file, which fails the command that it is part of. The argument is that command's number.
+fleetwave_marks=${TMPDIR:-/tmp}/fleetwave-$RANDOM$RANDOM$RANDOM
+
+fleetwave_expand() {
+	fleetwave_status=$? fleetwave_shells[$1]=$BASHPID
+	return "$fleetwave_status"
+}
+
+fleetwave_mark() { : >|"$fleetwave_marks.${fleetwave_shells[$1]}.$1" || builtin kill $$; }
+
+fleetwave_expanded() {
+	local status=$? mark=$fleetwave_marks.$BASHPID.$1
+	[[ -e $mark ]] || return "$status"
+	command -p rm -f "$mark"
+	echo "fleetwave: a substitution on line $2 has failed" >&2
+	return $((status ? status : 1))
+}
+
+# The background jobs that the script has neither waited for nor killed. For each process id, the shell that started it.
+fleetwave_jobs=()
+
+fleetwave_started() { fleetwave_jobs[$!]=$BASHPID; }
+
+fleetwave_forget() {
+	local job
+	for job; do
+		[[ $job != %* ]] || job=$(jobs -p "$job" 2>/dev/null) || continue
+		[[ -z $job || $job == *[!0-9]* ]] || unset "fleetwave_jobs[$job]"
+	done
+}
+
+kill() {
+	fleetwave_forget "$@"
+	builtin kill "$@"
+}
+
+# Which jobs these two end is not known, so from then on no job fails by SIGKILL or SIGTERM.
+pkill() { fleetwave_killed=true && command pkill "$@"; }
+killall() { fleetwave_killed=true && command killall "$@"; }
+
+fleetwave_wait() {
+	local status=0
+	builtin wait "$1" || status=$?
+	[[ ${fleetwave_killed-} && ($status == 137 || $status == 143) ]] || return "$status"
+}
+
+# Bash's own tells only how the last job that it is given has ended.
+wait() {
+	local job status=0
+	if [[ ${1-} == -* ]]; then
+		builtin wait "$@"
+		return
+	elif [[ $# == 0 ]]; then
+		for job in "${!fleetwave_jobs[@]}"; do
+			[[ ${fleetwave_jobs[job]} != "$BASHPID" ]] || wait "$job" || status=$?
+		done
+		builtin wait
+	fi
+	fleetwave_forget "$@"
+	for job; do
+		fleetwave_wait "$job" || status=$?
+	done
+	return "$status"
+}
+
+# Ends the script. The argument is true if it has a command that kills, as in a trap. A job that is still running is then left to that.
+fleetwave_end() {
+	local job status=$?
+	for job in "${!fleetwave_jobs[@]}"; do
+		[[ $- != *e* ]] || { "$1" && builtin kill -0 "$job" 2>/dev/null; } || fleetwave_wait "$job" || status=$?
+	done
+	return "$status"
+}

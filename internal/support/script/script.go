@@ -1,0 +1,241 @@
+// Package script runs a service's build or verify command so that it fails if any of its commands does, unless it handles that failure.
+//
+// Bash sees to most of that, with errexit and pipefail. It misses a failure before &&, in a substitution that is an argument, in a
+// background job, and within a function or subshell that is called as a condition. And it fails a writer whose reader has finished.
+// So checks are inserted at those places. Every byte of the script stays, on its own line. See journal/failing-lines.md.
+package script
+
+import (
+	"cmp"
+	_ "embed"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"mvdan.cc/sh/v3/syntax"
+)
+
+//go:embed checks.bash
+var checks string
+
+// A Purpose says what a script is for.
+type Purpose int
+
+// The purposes. They differ if the last of several lines is like `[ -f x ] && cp x out`.
+const (
+	// Build takes that line for an `if`, like any other.
+	Build Purpose = iota
+	// Verify takes it for the script's answer.
+	Verify
+)
+
+// These go around a writer, which fleetwave_wrote then judges.
+const (
+	beforeWriter = "fleetwave_around; ( fleetwave_inside && :; "
+	afterWriter  = " ); fleetwave_wrote"
+)
+
+// These match a script that looks after its background jobs, perhaps in the text of a trap.
+var (
+	waits = regexp.MustCompile(`(^|[^\w-])wait\b`)
+	kills = regexp.MustCompile(`\b(p?kill|killall)\b`)
+)
+
+// Args returns the command line that runs a script. The error gives the line and the remedy if a failure could go unseen.
+func Args(text string, purpose Purpose) ([]string, error) {
+	file, err := syntax.NewParser().Parse(strings.NewReader(text), "")
+	if err != nil {
+		return nil, fmt.Errorf("is not a bash script: line %w", err)
+	}
+	c := checker{text: text}
+	c.list(file.Stmts, place{leave: "exit", last: purpose == Verify || len(file.Stmts) == 1})
+	if c.refusal != nil {
+		return nil, c.refusal
+	}
+	if c.hasJobs {
+		c.insert(uint(len(text)), fmt.Sprintf("\nfleetwave_end %t", kills.MatchString(text)))
+	}
+	return []string{"bash", "-e", "-o", "pipefail", "-O", "inherit_errexit", "-c", `eval "$1"; shift; ` + c.checked(), "bash", checks}, nil
+}
+
+// A place describes where a statement stands.
+type place struct {
+	// leave is the command that ends the function or the shell around it.
+	leave string
+	// lax means that bash may be ignoring errexit.
+	lax bool
+	// tested means that it is part of a condition in that function or shell, and ignored that the condition's result makes no difference.
+	tested, ignored bool
+	// last means that its status becomes that of the condition, function or shell.
+	last bool
+}
+
+func (p place) condition() place {
+	return place{leave: p.leave, lax: true, tested: true, ignored: p.ignored, last: true}
+}
+
+func (p place) subshell() place { return place{leave: "exit", lax: p.lax, last: true} }
+
+type insertion struct {
+	offset uint
+	text   string
+}
+
+// A checker collects the checks that a script needs. Those at one offset stay in the order in which they were added.
+type checker struct {
+	text       string
+	insertions []insertion
+	hasJobs    bool
+	refusal    error
+}
+
+func (c *checker) insert(offset uint, text string) {
+	c.insertions = append(c.insertions, insertion{offset, text})
+}
+
+func (c *checker) refuse(stmt *syntax.Stmt, remedy string) {
+	c.refusal = cmp.Or(c.refusal, fmt.Errorf("could miss a failure of %.60q, on its line %d: %s", c.text[start(stmt):end(stmt)], stmt.Pos().Line(), remedy))
+}
+
+func (c *checker) checked() string {
+	slices.SortStableFunc(c.insertions, func(a, b insertion) int { return cmp.Compare(a.offset, b.offset) })
+	var out strings.Builder
+	var copied uint
+	for _, i := range c.insertions {
+		out.WriteString(c.text[copied:i.offset] + i.text)
+		copied = i.offset
+	}
+	return out.String() + c.text[copied:]
+}
+
+func (c *checker) list(stmts []*syntax.Stmt, p place) {
+	for i, stmt := range stmts {
+		own := p
+		own.last = p.last && i == len(stmts)-1
+		c.line(stmt, own)
+	}
+}
+
+// line takes one statement of a list, and sees that nothing runs after its failure.
+func (c *checker) line(stmt *syntax.Stmt, p place) {
+	if stmt.Background {
+		c.job(stmt, p)
+		return
+	}
+	if and := shortIf(stmt); and != nil && !p.last {
+		c.insert(start(stmt), "if ")
+		c.insert(and.OpPos.Offset()+uint(len("&&")), " :; then ")
+		defer c.insert(end(stmt), "; fi")
+	}
+	c.statement(stmt, p)
+	switch missed := p.lax || stmt.Negated || binary(stmt, syntax.AndStmt) != nil; {
+	case !missed || p.last || p.ignored || needsNoCheck(stmt):
+	case p.tested:
+		c.refuse(stmt, "bash goes on after it inside a condition, so put the whole condition in ( )")
+	default:
+		c.insert(end(stmt), `; if fleetwave_failed; then `+p.leave+` $fleetwave_status; else fleetwave_resume; fi`)
+	}
+}
+
+func (c *checker) job(stmt *syntax.Stmt, p place) {
+	if c.hasJobs = true; !waits.MatchString(c.text) && !kills.MatchString(c.text) {
+		c.refuse(stmt, "it runs in the background, so add `wait`, or `kill $!` if its result does not matter")
+	}
+	c.statement(stmt, p.subshell())
+	c.insert(stmt.Semicolon.Offset()+uint(len("&")), " fleetwave_started; ")
+}
+
+// statement sees that a statement's status is a failure if anything in it has failed.
+func (c *checker) statement(stmt *syntax.Stmt, p place) {
+	if stmt.Negated {
+		p = p.condition()
+	}
+	found := substitutions(stmt)
+	if slices.ContainsFunc(found, func(s substitution) bool {
+		return strings.Contains(c.text[s.end-1:min(s.end+2, uint(len(c.text)))], "\\`")
+	}) {
+		c.refuse(stmt, "write $(...) in place of the inner backquotes")
+	}
+	isPredicate := isTest(stmt) && (p.tested || p.last && p.leave == "return")
+	if len(found) == 0 || isPredicate || len(found) == 1 && isAssignment(stmt) {
+		for _, s := range found {
+			c.list(s.stmts, p.subshell())
+		}
+		c.command(stmt, p)
+		return
+	}
+	number := start(stmt)
+	c.insert(afterNegation(stmt), fmt.Sprintf(" { fleetwave_expand %d && :; ", number))
+	for _, s := range found {
+		c.insert(start(s.stmts[0]), beforeWriter)
+		c.list(s.stmts, place{leave: "exit", lax: true})
+		c.insert(s.end, fmt.Sprintf("%s || fleetwave_mark %d", afterWriter, number))
+	}
+	c.command(stmt, p)
+	c.insert(end(stmt), fmt.Sprintf("; fleetwave_expanded %d %d; }", number, stmt.Pos().Line()))
+}
+
+func (c *checker) command(stmt *syntax.Stmt, p place) {
+	repeated := p
+	repeated.last = false
+	switch cmd := stmt.Cmd.(type) {
+	case *syntax.Block:
+		c.list(cmd.Stmts, p)
+	case *syntax.Subshell:
+		c.list(cmd.Stmts, p.subshell())
+	case *syntax.FuncDecl:
+		c.command(cmd.Body, place{leave: "return", lax: true, last: true})
+	case *syntax.ForClause:
+		c.list(cmd.Do, repeated)
+	case *syntax.WhileClause:
+		c.list(cmd.Cond, p.condition())
+		c.list(cmd.Do, repeated)
+	case *syntax.IfClause:
+		for ; cmd != nil; cmd = cmd.Else {
+			c.list(cmd.Cond, p.condition())
+			c.list(cmd.Then, p)
+		}
+	case *syntax.CaseClause:
+		for _, item := range cmd.Items {
+			c.list(item.Stmts, p)
+		}
+	case *syntax.TimeClause:
+		if cmd.Stmt != nil {
+			c.statement(cmd.Stmt, p)
+		}
+	case *syntax.CoprocClause:
+		c.refuse(stmt, "start it with &, and `wait` for it")
+	case *syntax.BinaryCmd:
+		c.pair(cmd, p)
+	}
+}
+
+func (c *checker) pair(cmd *syntax.BinaryCmd, p place) {
+	left, right := p, p
+	switch {
+	case isPipe(cmd):
+		c.writer(cmd.X, p)
+		c.statement(cmd.Y, place{leave: "exit", lax: p.lax, last: p.last})
+		return
+	case cmd.Op == syntax.OrStmt || onlyTests(cmd.X):
+		left = p.condition()
+		left.ignored = p.ignored || cmd.Op == syntax.OrStmt && calls(cmd.Y, "true", ":")
+	default:
+		left.lax, left.last = true, true
+	}
+	c.statement(cmd.X, left)
+	c.statement(cmd.Y, right)
+}
+
+// writer takes what comes before the last command of a pipeline.
+func (c *checker) writer(stmt *syntax.Stmt, p place) {
+	if cmd, ok := stmt.Cmd.(*syntax.BinaryCmd); ok && isPipe(cmd) {
+		c.writer(cmd.X, p)
+		c.writer(cmd.Y, p)
+		return
+	}
+	c.insert(afterNegation(stmt), " { "+beforeWriter)
+	c.statement(stmt, place{leave: "exit", lax: p.lax})
+	c.insert(end(stmt), afterWriter+"; }")
+}

@@ -1,0 +1,162 @@
+package script
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+const fails = "fails"
+
+// run returns the words that a script prints, followed by "fails" if it does.
+func run(t *testing.T, text string, purpose Purpose) string {
+	args, err := Args(text, purpose)
+	if err != nil {
+		return err.Error()
+	}
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Env = append(cmd.Environ(), "TMPDIR="+t.TempDir())
+	out, err := cmd.Output()
+	words := strings.Fields(string(out))
+	if err != nil {
+		words = append(words, fails)
+	}
+	return strings.Join(words, " ")
+}
+
+func TestACommandEndsAtItsFirstFailingLine(t *testing.T) {
+	for text, want := range map[string]string{
+		"false":                                          fails,
+		"false; true":                                    fails,
+		"false && true":                                  fails,
+		"true && false && true":                          fails,
+		"! true":                                         fails,
+		"test -e /nowhere":                               fails,
+		"false | cat":                                    fails,
+		"true | false | cat":                             fails,
+		"false | true | cat":                             fails,
+		"true && false | cat && true":                    fails,
+		"{ false; true; } 2>&1 | cat":                    fails,
+		"(false && true; true) | cat":                    fails,
+		"for c in false true; do $c; done | cat":         fails,
+		"exit 3 | cat":                                   fails,
+		"while :; do echo y; done | head -1":             "y end",
+		"(false | cat)":                                  fails,
+		"{ false && true; } >/dev/null":                  fails,
+		"for c in false true; do $c && true; done":       fails,
+		"if false; then :; else false && true; fi":       fails,
+		"case a in a) false && true;; esac":              fails,
+		"x=$(false)":                                     fails,
+		"false <<E && true\ntext\nE":                     fails,
+		"[ -e / ] && false | cat":                        fails,
+		"[ -e / ] && false && true":                      fails,
+		"[ -e / ] && [ -d / ] && true && false && true":  fails,
+		"[ -e / ] && [ -e /nowhere ] && false && true":   "end",
+		"[ -e / ] && cd / && echo $PWD && echo b":        "/ b end",
+		"false || true":                                  "end",
+		"false && true || echo other":                    "other end",
+		"false | cat || true":                            "end",
+		"[ -e /nowhere ] && echo there":                  "end",
+		"test -e /nowhere && true && true":               "end",
+		"if false | true; then echo then; fi":            "end",
+		"while false && true; do :; done":                "end",
+		"yes | head -1":                                  "y end",
+		"set +e; false; false && true; false | cat":      "end",
+		"cd / && x=1\necho $PWD $x":                      "/ 1 end",
+		"false && true &\nwait":                          fails,
+		"echo 'a | b && c' | cat # d && e":               "a | b && c end",
+		"true &&\n  echo a \\\n b |\n  cat\necho c":      "a b c end",
+		"cat <<E | tr a b\na $((1+1))\nE\necho c && :":   "b 2 c end",
+		"true && cat <<'E'\n$a && b\nE\necho `echo c`":   "$a && b c end",
+		"cat <<-A && cat <<B\n\ta\n\tA\nb\nB":            "a b end",
+		"f() { false && true; echo in; }\nf | cat":       fails,
+		"echo a 2>&1 | while read x; do echo $x$x; done": "aa end",
+		"false | cat || exit 1":                          fails,
+		"if ! false | cat; then exit 1; fi":              fails,
+		"(cd . && false 2>&1 | cat) || exit 1":           fails,
+		"{ trap : EXIT; false; } | cat":                  fails,
+		"{ cd .; exec false; } | cat":                    fails,
+		"sh -c 'kill -s PIPE $$' | cat":                  fails,
+		"[ -n \"\" ] || false && true":                   fails,
+		"[ -e / ] && false && [ -e / ]":                  fails,
+		"[ -e /nowhere ] && [ -e / ]":                    fails,
+		"f() { false | cat; }; f":                        fails,
+		"f() { false; true; }; f || exit 1":              fails,
+		"f() { false; true; }; f && true":                fails,
+		"f() { for c in false true; do $c; done; }; if ! f; then exit 1; fi": fails,
+		"(false; true) || exit 1":          fails,
+		"{ false; true; } && true":         fails,
+		"{ false; true; } | cat || exit 1": fails,
+		": \"$(false)\"":                   fails,
+		": `false`":                        fails,
+		"export x=$(false)":                fails,
+		"x=$(false)$(true)":                fails,
+		"x=$(false; true)":                 fails,
+		"x=$(false | cat)":                 fails,
+		": $(: $(false))":                  fails,
+		": $(false) || exit 1":             fails,
+		": $(false) | cat":                 fails,
+		"f() { local x=$(false); }; f":     fails,
+		"for x in $(false); do :; done":    fails,
+		"cat <(false)":                     fails,
+		"cat <<E\n$(false)\nE":             fails,
+		"time false | cat":                 fails,
+		"false & true & wait":              fails,
+		"false & a=$!; true & wait $a $!":  fails,
+		"(false & wait)":                   fails,
+		"false &>/dev/null && true":        fails,
+		"false & while [ -e /proc/$! ]; do sleep 0.01; done; true & wait $!": "end fails",
+		"sleep 60 & kill -9 $!; wait":                                        "end",
+		"sleep 60 & kill -9 %1; wait":                                        "end",
+		"false & wait $! || true; wait":                                      "end",
+		"true & (wait); wait":                                                "end",
+		"yes | cat | head -1":                                                "y end",
+		"echo $(yes | head -1) `yes | head -1`":                              "y y end",
+		"if yes | grep -q y; then echo found; fi":                            "found end",
+		"! echo a | grep -q b":                                               "end",
+		"! yes | grep -q y":                                                  fails,
+		"head -1 <(yes)":                                                     "y end",
+		"f() { yes; }; f 2>&1 | head -1":                                     "y end",
+		"echo $(false || true) $([ -e /nowhere ] && echo there)":             "end",
+		": $(false) || true":                                                 "end",
+		"if [ -z \"$(false)\" ]; then echo empty; fi":                        "empty end",
+		"f() { [ -e /nowhere ] && true; }; f || echo no":                     "no end",
+		"f() { for c in false true; do $c && return; done; return 1; }; f":   "end",
+		"{ false; echo in; } || true":                                        "in end",
+		"set +e; f() { (exit 3); echo $? $(echo $?) | cat; }; f":             "3 3 end",
+		"set -u; echo $# $(echo a # b\n) | cat; wait":                        "0 a end",
+		"echo \"$(cat <<E\na\nE\n)\"":                                        "a end",
+		"echo \"`echo \\\"a\\\" | cat`\"":                                    "a end",
+		"echo é\\\n | cat \\\n && echo b\\\n\n":                              "é b end",
+		"[ -e / ] && # why\n echo a":                                         "a end",
+		">/dev/null echo $(echo a) | cat":                                    "end",
+		"case a in a) true & ;; esac; wait":                                  "end",
+		"echo $( (echo a) | cat) $(( $(echo 1) + 1 ))":                       "a 2 end",
+		"if true; then { echo a; } | cat; fi":                                "a end",
+		"f() { (echo a) }; f; for x in b; do (echo $x) && (echo c) done":     "a b c end",
+	} {
+		if got := run(t, text+"\necho end", Build); got != want {
+			t.Errorf("%q gave %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestAShortIfEndsABuildWellButNotAVerification(t *testing.T) {
+	const line = "[ -e /nowhere ] && true"
+	if run(t, "true\n"+line, Build) != "" || run(t, line, Build) != fails || run(t, "true\n"+line, Verify) != fails {
+		t.Error("only the last of a build's several lines is an if")
+	}
+}
+
+func TestAScriptThatCouldHideAFailureIsRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		"true\n./tests &":                `"./tests", on its line 2: it runs in the background`,
+		"{ ./tests; cp a b; } || exit 1": `"./tests", on its line 1: bash goes on`,
+		"echo `echo \\`date\\``":         "inner backquotes",
+		"true\nif true; then":            "is not a bash script: line 2",
+	} {
+		if _, err := Args(text, Build); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gave %v, want %q", text, err, want)
+		}
+	}
+}

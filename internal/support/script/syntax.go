@@ -1,0 +1,133 @@
+package script
+
+import (
+	"slices"
+
+	"mvdan.cc/sh/v3/syntax"
+)
+
+// This file answers questions about a parsed statement.
+
+func start(stmt *syntax.Stmt) uint { return stmt.Pos().Offset() }
+
+// afterNegation returns where a statement begins, apart from a leading !.
+func afterNegation(stmt *syntax.Stmt) uint {
+	offset := stmt.End().Offset()
+	if cmd, ok := stmt.Cmd.(*syntax.BinaryCmd); ok {
+		return afterNegation(cmd.X)
+	} else if stmt.Cmd != nil {
+		offset = stmt.Cmd.Pos().Offset()
+	}
+	for _, r := range stmt.Redirs {
+		offset = min(offset, r.Pos().Offset())
+	}
+	return offset
+}
+
+// end returns where a statement ends, before any ; or & and the text of its here-documents.
+func end(stmt *syntax.Stmt) (offset uint) {
+	switch cmd := stmt.Cmd.(type) {
+	case nil:
+	case *syntax.BinaryCmd:
+		offset = end(cmd.Y)
+	case *syntax.TimeClause:
+		if offset = cmd.End().Offset(); cmd.Stmt != nil {
+			offset = end(cmd.Stmt)
+		}
+	default:
+		offset = cmd.End().Offset()
+	}
+	for _, r := range stmt.Redirs {
+		offset = max(offset, r.Word.End().Offset())
+	}
+	return offset
+}
+
+// binary returns nil unless a statement is two that are joined by an operator.
+func binary(stmt *syntax.Stmt, op syntax.BinCmdOperator) *syntax.BinaryCmd {
+	if cmd, ok := stmt.Cmd.(*syntax.BinaryCmd); ok && cmd.Op == op {
+		return cmd
+	}
+	return nil
+}
+
+func isPipe(cmd *syntax.BinaryCmd) bool { return cmd.Op == syntax.Pipe || cmd.Op == syntax.PipeAll }
+
+func calls(stmt *syntax.Stmt, names ...string) bool {
+	call, ok := stmt.Cmd.(*syntax.CallExpr)
+	return ok && len(call.Args) > 0 && slices.Contains(names, call.Args[0].Lit())
+}
+
+func isAssignment(stmt *syntax.Stmt) bool {
+	call, ok := stmt.Cmd.(*syntax.CallExpr)
+	return ok && len(call.Args) == 0
+}
+
+func isTest(stmt *syntax.Stmt) bool {
+	switch stmt.Cmd.(type) {
+	case *syntax.TestClause, *syntax.ArithmCmd:
+		return true
+	}
+	return calls(stmt, "[", "test")
+}
+
+func onlyTests(stmt *syntax.Stmt) bool {
+	if cmd, ok := stmt.Cmd.(*syntax.BinaryCmd); ok {
+		return !isPipe(cmd) && onlyTests(cmd.X) && onlyTests(cmd.Y)
+	}
+	return isTest(stmt)
+}
+
+// shortIf returns the && that ends the condition of a line like `[ -f x ] && make && cp x out`, or nil.
+func shortIf(stmt *syntax.Stmt) *syntax.BinaryCmd {
+	switch and := binary(stmt, syntax.AndStmt); {
+	case and == nil || onlyTests(stmt):
+		return nil
+	case onlyTests(and.X):
+		return and
+	default:
+		return shortIf(and.X)
+	}
+}
+
+// needsNoCheck reports whether a statement cannot fail, has its checks inside it, or deals with its own failure.
+func needsNoCheck(stmt *syntax.Stmt) bool {
+	if stmt.Negated || len(substitutions(stmt)) > 0 {
+		return false
+	}
+	switch cmd := stmt.Cmd.(type) {
+	case *syntax.Block, *syntax.ForClause, *syntax.WhileClause, *syntax.IfClause, *syntax.CaseClause, *syntax.FuncDecl:
+		return len(stmt.Redirs) == 0
+	case *syntax.BinaryCmd:
+		// After `try && return`, the rest of the function is what deals with a failure.
+		return cmd.Op == syntax.OrStmt && needsNoCheck(cmd.Y) || cmd.Op == syntax.AndStmt && calls(cmd.Y, "return")
+	}
+	return len(stmt.Redirs) == 0 && (isAssignment(stmt) || calls(stmt, "echo", "true", ":", "exit", "return", "break", "continue"))
+}
+
+// A substitution is the commands in $(...), `...` or <(...), and the offset of its closing mark.
+type substitution struct {
+	stmts []*syntax.Stmt
+	end   uint
+}
+
+// substitutions returns those in a statement's own words that run a command.
+func substitutions(stmt *syntax.Stmt) (found []substitution) {
+	add := func(stmts []*syntax.Stmt, closing syntax.Pos) {
+		if slices.ContainsFunc(stmts, func(s *syntax.Stmt) bool { return s.Cmd != nil }) {
+			found = append(found, substitution{stmts, closing.Offset()})
+		}
+	}
+	syntax.Walk(stmt, func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case *syntax.CmdSubst:
+			add(node.Stmts, node.Right)
+		case *syntax.ProcSubst:
+			add(node.Stmts, node.Rparen)
+		case *syntax.Stmt:
+			return node == stmt
+		}
+		return true
+	})
+	return found
+}
