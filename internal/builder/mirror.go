@@ -57,6 +57,9 @@ type mirror struct {
 	// deletions grows whenever it is deleted. A checkout that was made before then has lost its objects.
 	deletions atomic.Int32
 	fetching  progress
+	// meetings has the answers of mayMeet, and meetingCount counts those ever stored.
+	meetings     sync.Map
+	meetingCount atomic.Int64
 
 	mu       sync.Mutex    // held while fetching, and taken with lock
 	opened   bool          // the repository exists, and has no stale lock files

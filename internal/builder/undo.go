@@ -116,7 +116,7 @@ func (m *mirror) undoCulprit(ctx context.Context, job *api.RevertJob, later []co
 	culprit := job.Culprit
 	undone := []*api.Change{culprit}
 	if len(job.Dependants) == 0 {
-		if tree, err := m.applyChange(ctx, tip, culprit.Commit, culprit.Before); !errors.Is(err, errConflict) {
+		if tree, err := m.undo(ctx, tip, tip, culprit); !errors.Is(err, errConflict) {
 			return tree, undone, err
 		}
 	}
@@ -125,7 +125,7 @@ func (m *mirror) undoCulprit(ctx context.Context, job *api.RevertJob, later []co
 	// on another that does.
 	tree, before := culprit.Before+"^{tree}", culprit.Commit
 	for _, c := range later {
-		next, err := m.applyChange(ctx, tree, before, c.Id)
+		next, err := m.repeat(ctx, tree, before, c, undone)
 		conflicts, gone := errors.Is(err, errConflict) || err == nil && slices.Contains(job.Dependants, c.Id), false
 		if conflicts {
 			gone, err = m.whollyReverted(ctx, later, before, c.Id)
@@ -186,12 +186,14 @@ func (m *mirror) without(ctx context.Context, src *api.Source, commit string, ch
 	}
 	tree, list := commit, ""
 	var conflicts conflictsWith
+	var gone []*api.Change
 	for _, change := range slices.Backward(changes) {
 		list = "  " + change.Commit + "\n" + list
 		contained, err := m.contains(ctx, commit, change.Commit)
 		undone := tree
 		if contained {
-			undone, err = m.applyChange(ctx, tree, change.Commit, change.Before)
+			undone, err = m.undo(ctx, tree, commit, change, gone...)
+			gone = append(gone, change)
 		}
 		switch {
 		case errors.Is(err, errConflict):
@@ -230,8 +232,8 @@ func (m *mirror) applyChange(ctx context.Context, tree, from, to string) (string
 }
 
 // merge returns the tree that merging two commits gives.
-func (m *mirror) merge(ctx context.Context, ours, theirs string) (string, error) {
-	merged, err := m.git(ctx, "merge-tree", "--write-tree", ours, theirs)
+func (m *mirror) merge(ctx context.Context, ours, theirs string, options ...string) (string, error) {
+	merged, err := m.git(ctx, slices.Concat([]string{"merge-tree", "--write-tree"}, options, []string{ours, theirs})...)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
 		return "", errConflict
 	} else if err != nil && strings.Contains(err.Error(), "unknown rev --write-tree") { // Older versions take the option for a commit.
