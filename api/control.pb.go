@@ -82,7 +82,7 @@ func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SteerRequest_Action.Descriptor instead.
 func (SteerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30, 0}
+	return file_control_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -148,7 +148,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46, 0}
+	return file_control_proto_rawDescGZIP(), []int{48, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -204,7 +204,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57, 0}
+	return file_control_proto_rawDescGZIP(), []int{59, 0}
 }
 
 type Done struct {
@@ -255,6 +255,8 @@ type ApplyServiceRequest struct {
 	KeepOthersChanges bool `protobuf:"varint,680,opt,name=keep_others_changes,json=keepOthersChanges,proto3" json:"keep_others_changes,omitempty"`
 	// Refuse the order unless this is still GetServiceResponse.file_version. A service that does not exist has zero.
 	IfFileVersion *uint32 `protobuf:"varint,681,opt,name=if_file_version,json=ifFileVersion,proto3,oneof" json:"if_file_version,omitempty"`
+	// For one of several services that are applied together: a digest of them all. An order with another digest is no repeat.
+	GroupDigest   []byte `protobuf:"bytes,9100,opt,name=group_digest,json=groupDigest,proto3" json:"group_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +331,13 @@ func (x *ApplyServiceRequest) GetIfFileVersion() uint32 {
 		return *x.IfFileVersion
 	}
 	return 0
+}
+
+func (x *ApplyServiceRequest) GetGroupDigest() []byte {
+	if x != nil {
+		return x.GroupDigest
+	}
+	return nil
 }
 
 type ApplyServiceResponse struct {
@@ -411,6 +420,103 @@ func (x *ApplyServiceResponse) GetPendingSettings() *PendingSettings {
 	return nil
 }
 
+type GetKeyUseRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	OrderKey string                 `protobuf:"bytes,1,opt,name=order_key,json=orderKey,proto3" json:"order_key,omitempty"`
+	// Another caller's ApplyService for this service counts too.
+	Service       string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetKeyUseRequest) Reset() {
+	*x = GetKeyUseRequest{}
+	mi := &file_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetKeyUseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetKeyUseRequest) ProtoMessage() {}
+
+func (x *GetKeyUseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetKeyUseRequest.ProtoReflect.Descriptor instead.
+func (*GetKeyUseRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetKeyUseRequest) GetOrderKey() string {
+	if x != nil {
+		return x.OrderKey
+	}
+	return ""
+}
+
+func (x *GetKeyUseRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+type GetKeyUseResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Used          bool                   `protobuf:"varint,1,opt,name=used,proto3" json:"used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetKeyUseResponse) Reset() {
+	*x = GetKeyUseResponse{}
+	mi := &file_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetKeyUseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetKeyUseResponse) ProtoMessage() {}
+
+func (x *GetKeyUseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetKeyUseResponse.ProtoReflect.Descriptor instead.
+func (*GetKeyUseResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetKeyUseResponse) GetUsed() bool {
+	if x != nil {
+		return x.Used
+	}
+	return false
+}
+
 type SetSecretRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -426,7 +532,7 @@ type SetSecretRequest struct {
 
 func (x *SetSecretRequest) Reset() {
 	*x = SetSecretRequest{}
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +544,7 @@ func (x *SetSecretRequest) String() string {
 func (*SetSecretRequest) ProtoMessage() {}
 
 func (x *SetSecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +557,7 @@ func (x *SetSecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSecretRequest.ProtoReflect.Descriptor instead.
 func (*SetSecretRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{3}
+	return file_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetSecretRequest) GetKey() string {
@@ -500,7 +606,7 @@ type SetSecretResponse struct {
 
 func (x *SetSecretResponse) Reset() {
 	*x = SetSecretResponse{}
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +618,7 @@ func (x *SetSecretResponse) String() string {
 func (*SetSecretResponse) ProtoMessage() {}
 
 func (x *SetSecretResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +631,7 @@ func (x *SetSecretResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSecretResponse.ProtoReflect.Descriptor instead.
 func (*SetSecretResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{4}
+	return file_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetSecretResponse) GetVersion() uint32 {
@@ -564,7 +670,7 @@ type Secret struct {
 
 func (x *Secret) Reset() {
 	*x = Secret{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +682,7 @@ func (x *Secret) String() string {
 func (*Secret) ProtoMessage() {}
 
 func (x *Secret) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +695,7 @@ func (x *Secret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Secret.ProtoReflect.Descriptor instead.
 func (*Secret) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Secret) GetService() string {
@@ -672,7 +778,7 @@ type ListSecretsRequest struct {
 
 func (x *ListSecretsRequest) Reset() {
 	*x = ListSecretsRequest{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +790,7 @@ func (x *ListSecretsRequest) String() string {
 func (*ListSecretsRequest) ProtoMessage() {}
 
 func (x *ListSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +803,7 @@ func (x *ListSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSecretsRequest.ProtoReflect.Descriptor instead.
 func (*ListSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListSecretsRequest) GetService() string {
@@ -717,7 +823,7 @@ type ListSecretsResponse struct {
 
 func (x *ListSecretsResponse) Reset() {
 	*x = ListSecretsResponse{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +835,7 @@ func (x *ListSecretsResponse) String() string {
 func (*ListSecretsResponse) ProtoMessage() {}
 
 func (x *ListSecretsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +848,7 @@ func (x *ListSecretsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSecretsResponse.ProtoReflect.Descriptor instead.
 func (*ListSecretsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListSecretsResponse) GetSecrets() []*Secret {
@@ -763,7 +869,7 @@ type DeleteSecretRequest struct {
 
 func (x *DeleteSecretRequest) Reset() {
 	*x = DeleteSecretRequest{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +881,7 @@ func (x *DeleteSecretRequest) String() string {
 func (*DeleteSecretRequest) ProtoMessage() {}
 
 func (x *DeleteSecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +894,7 @@ func (x *DeleteSecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSecretRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSecretRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteSecretRequest) GetKey() string {
@@ -822,7 +928,7 @@ type FetchSecretsRequest struct {
 
 func (x *FetchSecretsRequest) Reset() {
 	*x = FetchSecretsRequest{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +940,7 @@ func (x *FetchSecretsRequest) String() string {
 func (*FetchSecretsRequest) ProtoMessage() {}
 
 func (x *FetchSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +953,7 @@ func (x *FetchSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSecretsRequest.ProtoReflect.Descriptor instead.
 func (*FetchSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FetchSecretsRequest) GetService() string {
@@ -874,7 +980,7 @@ type FetchSecretsResponse struct {
 
 func (x *FetchSecretsResponse) Reset() {
 	*x = FetchSecretsResponse{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +992,7 @@ func (x *FetchSecretsResponse) String() string {
 func (*FetchSecretsResponse) ProtoMessage() {}
 
 func (x *FetchSecretsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1005,7 @@ func (x *FetchSecretsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSecretsResponse.ProtoReflect.Descriptor instead.
 func (*FetchSecretsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FetchSecretsResponse) GetValues() map[string][]byte {
@@ -924,7 +1030,7 @@ type ServiceOrder struct {
 
 func (x *ServiceOrder) Reset() {
 	*x = ServiceOrder{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1042,7 @@ func (x *ServiceOrder) String() string {
 func (*ServiceOrder) ProtoMessage() {}
 
 func (x *ServiceOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1055,7 @@ func (x *ServiceOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceOrder.ProtoReflect.Descriptor instead.
 func (*ServiceOrder) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ServiceOrder) GetKey() string {
@@ -998,7 +1104,7 @@ type GetServiceRequest struct {
 
 func (x *GetServiceRequest) Reset() {
 	*x = GetServiceRequest{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1116,7 @@ func (x *GetServiceRequest) String() string {
 func (*GetServiceRequest) ProtoMessage() {}
 
 func (x *GetServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1129,7 @@ func (x *GetServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetServiceRequest.ProtoReflect.Descriptor instead.
 func (*GetServiceRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetServiceRequest) GetService() string {
@@ -1076,7 +1182,7 @@ type GetServiceResponse struct {
 
 func (x *GetServiceResponse) Reset() {
 	*x = GetServiceResponse{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1194,7 @@ func (x *GetServiceResponse) String() string {
 func (*GetServiceResponse) ProtoMessage() {}
 
 func (x *GetServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1207,7 @@ func (x *GetServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetServiceResponse.ProtoReflect.Descriptor instead.
 func (*GetServiceResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetServiceResponse) GetService() *Service {
@@ -1235,7 +1341,7 @@ type BarredBuild struct {
 
 func (x *BarredBuild) Reset() {
 	*x = BarredBuild{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1353,7 @@ func (x *BarredBuild) String() string {
 func (*BarredBuild) ProtoMessage() {}
 
 func (x *BarredBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1366,7 @@ func (x *BarredBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarredBuild.ProtoReflect.Descriptor instead.
 func (*BarredBuild) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BarredBuild) GetBuild() string {
@@ -1310,7 +1416,7 @@ type GoalView struct {
 
 func (x *GoalView) Reset() {
 	*x = GoalView{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1428,7 @@ func (x *GoalView) String() string {
 func (*GoalView) ProtoMessage() {}
 
 func (x *GoalView) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1441,7 @@ func (x *GoalView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoalView.ProtoReflect.Descriptor instead.
 func (*GoalView) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GoalView) GetService() string {
@@ -1442,7 +1548,7 @@ type PendingSettings struct {
 
 func (x *PendingSettings) Reset() {
 	*x = PendingSettings{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1560,7 @@ func (x *PendingSettings) String() string {
 func (*PendingSettings) ProtoMessage() {}
 
 func (x *PendingSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1573,7 @@ func (x *PendingSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSettings.ProtoReflect.Descriptor instead.
 func (*PendingSettings) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PendingSettings) GetRevision() uint32 {
@@ -1541,7 +1647,7 @@ type ListServicesRequest struct {
 
 func (x *ListServicesRequest) Reset() {
 	*x = ListServicesRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1659,7 @@ func (x *ListServicesRequest) String() string {
 func (*ListServicesRequest) ProtoMessage() {}
 
 func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1672,7 @@ func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesRequest.ProtoReflect.Descriptor instead.
 func (*ListServicesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 type ListServicesResponse struct {
@@ -1578,7 +1684,7 @@ type ListServicesResponse struct {
 
 func (x *ListServicesResponse) Reset() {
 	*x = ListServicesResponse{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1696,7 @@ func (x *ListServicesResponse) String() string {
 func (*ListServicesResponse) ProtoMessage() {}
 
 func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1709,7 @@ func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesResponse.ProtoReflect.Descriptor instead.
 func (*ListServicesResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListServicesResponse) GetServices() []*GetServiceResponse {
@@ -1635,7 +1741,7 @@ type RegisterBuildRequest struct {
 
 func (x *RegisterBuildRequest) Reset() {
 	*x = RegisterBuildRequest{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1753,7 @@ func (x *RegisterBuildRequest) String() string {
 func (*RegisterBuildRequest) ProtoMessage() {}
 
 func (x *RegisterBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1766,7 @@ func (x *RegisterBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterBuildRequest.ProtoReflect.Descriptor instead.
 func (*RegisterBuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RegisterBuildRequest) GetService() string {
@@ -1734,7 +1840,7 @@ type RegisterBuildResponse struct {
 
 func (x *RegisterBuildResponse) Reset() {
 	*x = RegisterBuildResponse{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1852,7 @@ func (x *RegisterBuildResponse) String() string {
 func (*RegisterBuildResponse) ProtoMessage() {}
 
 func (x *RegisterBuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1865,7 @@ func (x *RegisterBuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterBuildResponse.ProtoReflect.Descriptor instead.
 func (*RegisterBuildResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RegisterBuildResponse) GetSignature() *Signed {
@@ -1795,7 +1901,7 @@ type BuildSignature struct {
 
 func (x *BuildSignature) Reset() {
 	*x = BuildSignature{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1913,7 @@ func (x *BuildSignature) String() string {
 func (*BuildSignature) ProtoMessage() {}
 
 func (x *BuildSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1926,7 @@ func (x *BuildSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSignature.ProtoReflect.Descriptor instead.
 func (*BuildSignature) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BuildSignature) GetBuild() string {
@@ -1847,7 +1953,7 @@ type GetBuildRequest struct {
 
 func (x *GetBuildRequest) Reset() {
 	*x = GetBuildRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1965,7 @@ func (x *GetBuildRequest) String() string {
 func (*GetBuildRequest) ProtoMessage() {}
 
 func (x *GetBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1978,7 @@ func (x *GetBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBuildRequest.ProtoReflect.Descriptor instead.
 func (*GetBuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetBuildRequest) GetBuild() string {
@@ -1900,7 +2006,7 @@ type StartRolloutRequest struct {
 
 func (x *StartRolloutRequest) Reset() {
 	*x = StartRolloutRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2018,7 @@ func (x *StartRolloutRequest) String() string {
 func (*StartRolloutRequest) ProtoMessage() {}
 
 func (x *StartRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2031,7 @@ func (x *StartRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRolloutRequest.ProtoReflect.Descriptor instead.
 func (*StartRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StartRolloutRequest) GetKey() string {
@@ -1988,7 +2094,7 @@ type GetRolloutRequest struct {
 
 func (x *GetRolloutRequest) Reset() {
 	*x = GetRolloutRequest{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2106,7 @@ func (x *GetRolloutRequest) String() string {
 func (*GetRolloutRequest) ProtoMessage() {}
 
 func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2119,7 @@ func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRolloutRequest.ProtoReflect.Descriptor instead.
 func (*GetRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetRolloutRequest) GetRollout() string {
@@ -2041,7 +2147,7 @@ type ListRolloutsRequest struct {
 
 func (x *ListRolloutsRequest) Reset() {
 	*x = ListRolloutsRequest{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2159,7 @@ func (x *ListRolloutsRequest) String() string {
 func (*ListRolloutsRequest) ProtoMessage() {}
 
 func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2172,7 @@ func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsRequest.ProtoReflect.Descriptor instead.
 func (*ListRolloutsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListRolloutsRequest) GetService() string {
@@ -2093,7 +2199,7 @@ type ListRolloutsResponse struct {
 
 func (x *ListRolloutsResponse) Reset() {
 	*x = ListRolloutsResponse{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2211,7 @@ func (x *ListRolloutsResponse) String() string {
 func (*ListRolloutsResponse) ProtoMessage() {}
 
 func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2224,7 @@ func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsResponse.ProtoReflect.Descriptor instead.
 func (*ListRolloutsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListRolloutsResponse) GetRollouts() []*Rollout {
@@ -2151,7 +2257,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2269,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2282,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RollbackRequest) GetKey() string {
@@ -2254,7 +2360,7 @@ type ApproveRequest struct {
 
 func (x *ApproveRequest) Reset() {
 	*x = ApproveRequest{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2372,7 @@ func (x *ApproveRequest) String() string {
 func (*ApproveRequest) ProtoMessage() {}
 
 func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2385,7 @@ func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRequest.ProtoReflect.Descriptor instead.
 func (*ApproveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ApproveRequest) GetKey() string {
@@ -2344,7 +2450,7 @@ type LiftBarRequest struct {
 
 func (x *LiftBarRequest) Reset() {
 	*x = LiftBarRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2462,7 @@ func (x *LiftBarRequest) String() string {
 func (*LiftBarRequest) ProtoMessage() {}
 
 func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2475,7 @@ func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftBarRequest.ProtoReflect.Descriptor instead.
 func (*LiftBarRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LiftBarRequest) GetKey() string {
@@ -2418,7 +2524,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2536,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2549,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SteerRequest) GetKey() string {
@@ -2506,7 +2612,7 @@ type GetCommitRequest struct {
 
 func (x *GetCommitRequest) Reset() {
 	*x = GetCommitRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2624,7 @@ func (x *GetCommitRequest) String() string {
 func (*GetCommitRequest) ProtoMessage() {}
 
 func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2637,7 @@ func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetCommitRequest) GetService() string {
@@ -2588,7 +2694,7 @@ type GetCommitResponse struct {
 
 func (x *GetCommitResponse) Reset() {
 	*x = GetCommitResponse{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2706,7 @@ func (x *GetCommitResponse) String() string {
 func (*GetCommitResponse) ProtoMessage() {}
 
 func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2719,7 @@ func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetCommitResponse) GetService() string {
@@ -2779,7 +2885,7 @@ type CommitInStage struct {
 
 func (x *CommitInStage) Reset() {
 	*x = CommitInStage{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2897,7 @@ func (x *CommitInStage) String() string {
 func (*CommitInStage) ProtoMessage() {}
 
 func (x *CommitInStage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2910,7 @@ func (x *CommitInStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitInStage.ProtoReflect.Descriptor instead.
 func (*CommitInStage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CommitInStage) GetName() string {
@@ -2856,7 +2962,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2974,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2987,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PublishRequest) GetKey() string {
@@ -2931,7 +3037,7 @@ type CommitOrder struct {
 
 func (x *CommitOrder) Reset() {
 	*x = CommitOrder{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3049,7 @@ func (x *CommitOrder) String() string {
 func (*CommitOrder) ProtoMessage() {}
 
 func (x *CommitOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3062,7 @@ func (x *CommitOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOrder.ProtoReflect.Descriptor instead.
 func (*CommitOrder) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CommitOrder) GetKey() string {
@@ -2998,7 +3104,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3116,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3129,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RebuildRequest) GetKey() string {
@@ -3061,7 +3167,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3179,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3192,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -3138,7 +3244,7 @@ type CommitTimes struct {
 
 func (x *CommitTimes) Reset() {
 	*x = CommitTimes{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3256,7 @@ func (x *CommitTimes) String() string {
 func (*CommitTimes) ProtoMessage() {}
 
 func (x *CommitTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3269,7 @@ func (x *CommitTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTimes.ProtoReflect.Descriptor instead.
 func (*CommitTimes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CommitTimes) GetQueueMs() int64 {
@@ -3213,7 +3319,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3331,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3344,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -3266,7 +3372,7 @@ type ListCanaryRunsRequest struct {
 
 func (x *ListCanaryRunsRequest) Reset() {
 	*x = ListCanaryRunsRequest{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3278,7 +3384,7 @@ func (x *ListCanaryRunsRequest) String() string {
 func (*ListCanaryRunsRequest) ProtoMessage() {}
 
 func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3291,7 +3397,7 @@ func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListCanaryRunsRequest) GetService() string {
@@ -3318,7 +3424,7 @@ type ListCanaryRunsResponse struct {
 
 func (x *ListCanaryRunsResponse) Reset() {
 	*x = ListCanaryRunsResponse{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +3436,7 @@ func (x *ListCanaryRunsResponse) String() string {
 func (*ListCanaryRunsResponse) ProtoMessage() {}
 
 func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +3449,7 @@ func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListCanaryRunsResponse) GetRuns() []*CanaryRun {
@@ -3373,7 +3479,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3491,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3504,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -3468,7 +3574,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +3586,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +3599,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -3525,7 +3631,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3643,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3656,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -3615,7 +3721,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3733,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3746,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HostService) GetService() string {
@@ -3721,7 +3827,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3839,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3852,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -3800,7 +3906,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +3918,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +3931,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -3859,7 +3965,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3871,7 +3977,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3884,7 +3990,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -3960,7 +4066,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3972,7 +4078,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3985,7 +4091,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -4012,7 +4118,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4130,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4143,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -4063,7 +4169,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4181,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4194,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -4108,7 +4214,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4120,7 +4226,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4133,7 +4239,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -4156,7 +4262,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4168,7 +4274,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4181,7 +4287,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -4220,7 +4326,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4232,7 +4338,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4245,7 +4351,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 type DescribeResponse struct {
@@ -4296,7 +4402,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +4414,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4321,7 +4427,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -4508,7 +4614,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4520,7 +4626,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4533,7 +4639,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -4555,7 +4661,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4567,7 +4673,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4580,7 +4686,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -4613,7 +4719,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4625,7 +4731,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4638,7 +4744,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -4656,7 +4762,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4668,7 +4774,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4681,7 +4787,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 type BackupPart struct {
@@ -4695,7 +4801,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4707,7 +4813,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4720,7 +4826,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -4757,7 +4863,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4769,7 +4875,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4782,7 +4888,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *KeepRequest) GetKey() string {
@@ -4844,7 +4950,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4856,7 +4962,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4869,7 +4975,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -4890,7 +4996,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4902,7 +5008,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4915,7 +5021,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -4950,7 +5056,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5068,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4975,7 +5081,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -5005,7 +5111,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5017,7 +5123,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5030,7 +5136,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -5130,7 +5236,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5142,7 +5248,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5155,7 +5261,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -5466,7 +5572,7 @@ type ServiceHealth struct {
 
 func (x *ServiceHealth) Reset() {
 	*x = ServiceHealth{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5478,7 +5584,7 @@ func (x *ServiceHealth) String() string {
 func (*ServiceHealth) ProtoMessage() {}
 
 func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5491,7 +5597,7 @@ func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHealth.ProtoReflect.Descriptor instead.
 func (*ServiceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ServiceHealth) GetHosts() uint32 {
@@ -5564,7 +5670,7 @@ type KeptPrograms struct {
 
 func (x *KeptPrograms) Reset() {
 	*x = KeptPrograms{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5576,7 +5682,7 @@ func (x *KeptPrograms) String() string {
 func (*KeptPrograms) ProtoMessage() {}
 
 func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5589,7 +5695,7 @@ func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPrograms.ProtoReflect.Descriptor instead.
 func (*KeptPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *KeptPrograms) GetHosts() *SomeHosts {
@@ -5631,7 +5737,7 @@ type OldPrograms struct {
 
 func (x *OldPrograms) Reset() {
 	*x = OldPrograms{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5643,7 +5749,7 @@ func (x *OldPrograms) String() string {
 func (*OldPrograms) ProtoMessage() {}
 
 func (x *OldPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5656,7 +5762,7 @@ func (x *OldPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldPrograms.ProtoReflect.Descriptor instead.
 func (*OldPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *OldPrograms) GetKilled() *SomeHosts {
@@ -5705,7 +5811,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5717,7 +5823,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5730,7 +5836,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -5765,7 +5871,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5777,7 +5883,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5790,7 +5896,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *StageStatus) GetName() string {
@@ -5862,7 +5968,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5874,7 +5980,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5887,7 +5993,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -5966,7 +6072,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5978,7 +6084,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5991,7 +6097,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -6037,7 +6143,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6049,7 +6155,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6062,7 +6168,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -6109,7 +6215,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6121,7 +6227,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6134,7 +6240,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -6198,7 +6304,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6210,7 +6316,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6223,7 +6329,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -6264,7 +6370,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6276,7 +6382,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6289,7 +6395,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -6324,7 +6430,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6336,7 +6442,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6349,7 +6455,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Flow) GetBuild() string {
@@ -6414,7 +6520,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6426,7 +6532,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6439,7 +6545,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -6473,7 +6579,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6485,7 +6591,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6498,7 +6604,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -6521,7 +6627,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6533,7 +6639,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6546,7 +6652,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -6578,7 +6684,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6590,7 +6696,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6603,7 +6709,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 type GetRosterRequest struct {
@@ -6614,7 +6720,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6626,7 +6732,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6639,7 +6745,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 type ObserveCommitsRequest struct {
@@ -6659,7 +6765,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6671,7 +6777,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6684,7 +6790,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -6747,7 +6853,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6759,7 +6865,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6772,7 +6878,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -6825,7 +6931,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6837,7 +6943,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6850,7 +6956,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Setback) GetCommit() string {
@@ -6905,7 +7011,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6917,7 +7023,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6930,7 +7036,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -7009,7 +7115,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7021,7 +7127,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7034,7 +7140,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Change) GetCommit() string {
@@ -7061,7 +7167,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7073,7 +7179,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7086,7 +7192,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -7126,7 +7232,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7138,7 +7244,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7151,7 +7257,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -7262,7 +7368,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7274,7 +7380,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7287,7 +7393,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -7366,7 +7472,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7378,7 +7484,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7391,7 +7497,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{92}
+	return file_control_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -7450,7 +7556,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7462,7 +7568,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7475,7 +7581,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{93}
+	return file_control_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -7525,7 +7631,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7537,7 +7643,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7550,7 +7656,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{94}
+	return file_control_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -7657,14 +7763,15 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\vfleet.proto\"\x06\n" +
-	"\x04Done\"\xfc\x01\n" +
+	"\x04Done\"\xa0\x02\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\aservice\x18\x02 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12\x14\n" +
 	"\x05retry\x18\x03 \x01(\bR\x05retry\x12\x19\n" +
 	"\broll_out\x18Z \x01(\bR\arollOut\x12/\n" +
 	"\x13keep_others_changes\x18\xa8\x05 \x01(\bR\x11keepOthersChanges\x12,\n" +
-	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x00R\rifFileVersion\x88\x01\x01B\x12\n" +
+	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x00R\rifFileVersion\x88\x01\x01\x12\"\n" +
+	"\fgroup_digest\x18\x8cG \x01(\fR\vgroupDigestB\x12\n" +
 	"\x10_if_file_version\"\x81\x02\n" +
 	"\x14ApplyServiceResponse\x12\x1d\n" +
 	"\n" +
@@ -7673,7 +7780,12 @@ const file_control_proto_rawDesc = "" +
 	"\rbarred_builds\x18\n" +
 	" \x03(\tR\fbarredBuilds\x126\n" +
 	"\x17settings_withdrawn_with\x18\v \x01(\tR\x15settingsWithdrawnWith\x12H\n" +
-	"\x10pending_settings\x18Z \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"\x83\x01\n" +
+	"\x10pending_settings\x18Z \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"I\n" +
+	"\x10GetKeyUseRequest\x12\x1b\n" +
+	"\torder_key\x18\x01 \x01(\tR\borderKey\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\"'\n" +
+	"\x11GetKeyUseResponse\x12\x12\n" +
+	"\x04used\x18\x01 \x01(\bR\x04used\"\x83\x01\n" +
 	"\x10SetSecretRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
@@ -8338,7 +8450,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0fcontrol_failure\x18\x18 \x01(\tR\x0econtrolFailure\x12#\n" +
 	"\rcontrol_build\x18\x19 \x01(\tR\fcontrolBuild\x12\x11\n" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\x12&\n" +
-	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith2\xb9\x17\n" +
+	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith2\x87\x18\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -8377,7 +8489,8 @@ const file_control_proto_rawDesc = "" +
 	"\tSetAccess\x12\x1e.fleetwave.v1.SetAccessRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tGetAccess\x12\x1e.fleetwave.v1.GetAccessRequest\x1a\x1f.fleetwave.v1.GetAccessResponse\x12?\n" +
 	"\tSetLimits\x12\x1e.fleetwave.v1.SetLimitsRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
-	"\tListAudit\x12\x1e.fleetwave.v1.ListAuditRequest\x1a\x1f.fleetwave.v1.ListAuditResponse\x12M\n" +
+	"\tListAudit\x12\x1e.fleetwave.v1.ListAuditRequest\x1a\x1f.fleetwave.v1.ListAuditResponse\x12L\n" +
+	"\tGetKeyUse\x12\x1e.fleetwave.v1.GetKeyUseRequest\x1a\x1f.fleetwave.v1.GetKeyUseResponse\x12M\n" +
 	"\x10ChangeController\x12%.fleetwave.v1.ChangeControllerRequest\x1a\x12.fleetwave.v1.Done\x12A\n" +
 	"\x06Backup\x12\x1b.fleetwave.v1.BackupRequest\x1a\x18.fleetwave.v1.BackupPart0\x01\x12;\n" +
 	"\n" +
@@ -8422,7 +8535,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -8430,354 +8543,358 @@ var file_control_proto_goTypes = []any{
 	(*Done)(nil),                        // 3: fleetwave.v1.Done
 	(*ApplyServiceRequest)(nil),         // 4: fleetwave.v1.ApplyServiceRequest
 	(*ApplyServiceResponse)(nil),        // 5: fleetwave.v1.ApplyServiceResponse
-	(*SetSecretRequest)(nil),            // 6: fleetwave.v1.SetSecretRequest
-	(*SetSecretResponse)(nil),           // 7: fleetwave.v1.SetSecretResponse
-	(*Secret)(nil),                      // 8: fleetwave.v1.Secret
-	(*ListSecretsRequest)(nil),          // 9: fleetwave.v1.ListSecretsRequest
-	(*ListSecretsResponse)(nil),         // 10: fleetwave.v1.ListSecretsResponse
-	(*DeleteSecretRequest)(nil),         // 11: fleetwave.v1.DeleteSecretRequest
-	(*FetchSecretsRequest)(nil),         // 12: fleetwave.v1.FetchSecretsRequest
-	(*FetchSecretsResponse)(nil),        // 13: fleetwave.v1.FetchSecretsResponse
-	(*ServiceOrder)(nil),                // 14: fleetwave.v1.ServiceOrder
-	(*GetServiceRequest)(nil),           // 15: fleetwave.v1.GetServiceRequest
-	(*GetServiceResponse)(nil),          // 16: fleetwave.v1.GetServiceResponse
-	(*BarredBuild)(nil),                 // 17: fleetwave.v1.BarredBuild
-	(*GoalView)(nil),                    // 18: fleetwave.v1.GoalView
-	(*PendingSettings)(nil),             // 19: fleetwave.v1.PendingSettings
-	(*ListServicesRequest)(nil),         // 20: fleetwave.v1.ListServicesRequest
-	(*ListServicesResponse)(nil),        // 21: fleetwave.v1.ListServicesResponse
-	(*RegisterBuildRequest)(nil),        // 22: fleetwave.v1.RegisterBuildRequest
-	(*RegisterBuildResponse)(nil),       // 23: fleetwave.v1.RegisterBuildResponse
-	(*BuildSignature)(nil),              // 24: fleetwave.v1.BuildSignature
-	(*GetBuildRequest)(nil),             // 25: fleetwave.v1.GetBuildRequest
-	(*StartRolloutRequest)(nil),         // 26: fleetwave.v1.StartRolloutRequest
-	(*GetRolloutRequest)(nil),           // 27: fleetwave.v1.GetRolloutRequest
-	(*ListRolloutsRequest)(nil),         // 28: fleetwave.v1.ListRolloutsRequest
-	(*ListRolloutsResponse)(nil),        // 29: fleetwave.v1.ListRolloutsResponse
-	(*RollbackRequest)(nil),             // 30: fleetwave.v1.RollbackRequest
-	(*ApproveRequest)(nil),              // 31: fleetwave.v1.ApproveRequest
-	(*LiftBarRequest)(nil),              // 32: fleetwave.v1.LiftBarRequest
-	(*SteerRequest)(nil),                // 33: fleetwave.v1.SteerRequest
-	(*GetCommitRequest)(nil),            // 34: fleetwave.v1.GetCommitRequest
-	(*GetCommitResponse)(nil),           // 35: fleetwave.v1.GetCommitResponse
-	(*CommitInStage)(nil),               // 36: fleetwave.v1.CommitInStage
-	(*PublishRequest)(nil),              // 37: fleetwave.v1.PublishRequest
-	(*CommitOrder)(nil),                 // 38: fleetwave.v1.CommitOrder
-	(*RebuildRequest)(nil),              // 39: fleetwave.v1.RebuildRequest
-	(*ListCommitsRequest)(nil),          // 40: fleetwave.v1.ListCommitsRequest
-	(*CommitTimes)(nil),                 // 41: fleetwave.v1.CommitTimes
-	(*ListCommitsResponse)(nil),         // 42: fleetwave.v1.ListCommitsResponse
-	(*ListCanaryRunsRequest)(nil),       // 43: fleetwave.v1.ListCanaryRunsRequest
-	(*ListCanaryRunsResponse)(nil),      // 44: fleetwave.v1.ListCanaryRunsResponse
-	(*ListHostsRequest)(nil),            // 45: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 46: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 47: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 48: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 49: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 50: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 51: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 52: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 53: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 54: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 55: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 56: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 57: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 58: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 59: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 60: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 61: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 62: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 63: fleetwave.v1.BackupPart
-	(*KeepRequest)(nil),                 // 64: fleetwave.v1.KeepRequest
-	(*RestoreResponse)(nil),             // 65: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 66: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 67: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 68: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 69: fleetwave.v1.ServiceStatus
-	(*ServiceHealth)(nil),               // 70: fleetwave.v1.ServiceHealth
-	(*KeptPrograms)(nil),                // 71: fleetwave.v1.KeptPrograms
-	(*OldPrograms)(nil),                 // 72: fleetwave.v1.OldPrograms
-	(*SomeHosts)(nil),                   // 73: fleetwave.v1.SomeHosts
-	(*StageStatus)(nil),                 // 74: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 75: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 76: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 77: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 78: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 79: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 80: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 81: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 82: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 83: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 84: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 85: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 86: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 87: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 88: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 89: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 90: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 91: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 92: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 93: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 94: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 95: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 96: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 97: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 98: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 99: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 100: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 101: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 102: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 103: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 104: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 105: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 106: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 107: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 108: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 109: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 110: fleetwave.v1.Stamp
-	(*Release)(nil),                     // 111: fleetwave.v1.Release
-	(*Selector)(nil),                    // 112: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 113: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 114: fleetwave.v1.Signed
-	(*Node)(nil),                        // 115: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 116: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 117: fleetwave.v1.Commit
-	(*CanaryRun)(nil),                   // 118: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 119: fleetwave.v1.Role
-	(*Limits)(nil),                      // 120: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 121: fleetwave.v1.Incident
-	(*Tree)(nil),                        // 122: fleetwave.v1.Tree
-	(*Proposal)(nil),                    // 123: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 124: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 125: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 126: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 127: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 128: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 129: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 130: fleetwave.v1.ListProvidersResponse
+	(*GetKeyUseRequest)(nil),            // 6: fleetwave.v1.GetKeyUseRequest
+	(*GetKeyUseResponse)(nil),           // 7: fleetwave.v1.GetKeyUseResponse
+	(*SetSecretRequest)(nil),            // 8: fleetwave.v1.SetSecretRequest
+	(*SetSecretResponse)(nil),           // 9: fleetwave.v1.SetSecretResponse
+	(*Secret)(nil),                      // 10: fleetwave.v1.Secret
+	(*ListSecretsRequest)(nil),          // 11: fleetwave.v1.ListSecretsRequest
+	(*ListSecretsResponse)(nil),         // 12: fleetwave.v1.ListSecretsResponse
+	(*DeleteSecretRequest)(nil),         // 13: fleetwave.v1.DeleteSecretRequest
+	(*FetchSecretsRequest)(nil),         // 14: fleetwave.v1.FetchSecretsRequest
+	(*FetchSecretsResponse)(nil),        // 15: fleetwave.v1.FetchSecretsResponse
+	(*ServiceOrder)(nil),                // 16: fleetwave.v1.ServiceOrder
+	(*GetServiceRequest)(nil),           // 17: fleetwave.v1.GetServiceRequest
+	(*GetServiceResponse)(nil),          // 18: fleetwave.v1.GetServiceResponse
+	(*BarredBuild)(nil),                 // 19: fleetwave.v1.BarredBuild
+	(*GoalView)(nil),                    // 20: fleetwave.v1.GoalView
+	(*PendingSettings)(nil),             // 21: fleetwave.v1.PendingSettings
+	(*ListServicesRequest)(nil),         // 22: fleetwave.v1.ListServicesRequest
+	(*ListServicesResponse)(nil),        // 23: fleetwave.v1.ListServicesResponse
+	(*RegisterBuildRequest)(nil),        // 24: fleetwave.v1.RegisterBuildRequest
+	(*RegisterBuildResponse)(nil),       // 25: fleetwave.v1.RegisterBuildResponse
+	(*BuildSignature)(nil),              // 26: fleetwave.v1.BuildSignature
+	(*GetBuildRequest)(nil),             // 27: fleetwave.v1.GetBuildRequest
+	(*StartRolloutRequest)(nil),         // 28: fleetwave.v1.StartRolloutRequest
+	(*GetRolloutRequest)(nil),           // 29: fleetwave.v1.GetRolloutRequest
+	(*ListRolloutsRequest)(nil),         // 30: fleetwave.v1.ListRolloutsRequest
+	(*ListRolloutsResponse)(nil),        // 31: fleetwave.v1.ListRolloutsResponse
+	(*RollbackRequest)(nil),             // 32: fleetwave.v1.RollbackRequest
+	(*ApproveRequest)(nil),              // 33: fleetwave.v1.ApproveRequest
+	(*LiftBarRequest)(nil),              // 34: fleetwave.v1.LiftBarRequest
+	(*SteerRequest)(nil),                // 35: fleetwave.v1.SteerRequest
+	(*GetCommitRequest)(nil),            // 36: fleetwave.v1.GetCommitRequest
+	(*GetCommitResponse)(nil),           // 37: fleetwave.v1.GetCommitResponse
+	(*CommitInStage)(nil),               // 38: fleetwave.v1.CommitInStage
+	(*PublishRequest)(nil),              // 39: fleetwave.v1.PublishRequest
+	(*CommitOrder)(nil),                 // 40: fleetwave.v1.CommitOrder
+	(*RebuildRequest)(nil),              // 41: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 42: fleetwave.v1.ListCommitsRequest
+	(*CommitTimes)(nil),                 // 43: fleetwave.v1.CommitTimes
+	(*ListCommitsResponse)(nil),         // 44: fleetwave.v1.ListCommitsResponse
+	(*ListCanaryRunsRequest)(nil),       // 45: fleetwave.v1.ListCanaryRunsRequest
+	(*ListCanaryRunsResponse)(nil),      // 46: fleetwave.v1.ListCanaryRunsResponse
+	(*ListHostsRequest)(nil),            // 47: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 48: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 49: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 50: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 51: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 52: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 53: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 54: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 55: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 56: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 57: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 58: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 59: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 60: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 61: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 62: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 63: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 64: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 65: fleetwave.v1.BackupPart
+	(*KeepRequest)(nil),                 // 66: fleetwave.v1.KeepRequest
+	(*RestoreResponse)(nil),             // 67: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 68: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 69: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 70: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 71: fleetwave.v1.ServiceStatus
+	(*ServiceHealth)(nil),               // 72: fleetwave.v1.ServiceHealth
+	(*KeptPrograms)(nil),                // 73: fleetwave.v1.KeptPrograms
+	(*OldPrograms)(nil),                 // 74: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 75: fleetwave.v1.SomeHosts
+	(*StageStatus)(nil),                 // 76: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 77: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 78: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 79: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 80: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 81: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 82: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 83: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 84: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 85: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 86: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 87: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 88: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 89: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 90: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 91: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 92: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 93: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 94: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 95: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 96: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 97: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 98: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 99: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 100: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 101: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 102: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 103: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 104: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 105: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 106: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 107: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 108: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 109: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 110: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 111: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 112: fleetwave.v1.Stamp
+	(*Release)(nil),                     // 113: fleetwave.v1.Release
+	(*Selector)(nil),                    // 114: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 115: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 116: fleetwave.v1.Signed
+	(*Node)(nil),                        // 117: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 118: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 119: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 120: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 121: fleetwave.v1.Role
+	(*Limits)(nil),                      // 122: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 123: fleetwave.v1.Incident
+	(*Tree)(nil),                        // 124: fleetwave.v1.Tree
+	(*Proposal)(nil),                    // 125: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 126: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 127: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 128: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 129: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 130: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 131: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 132: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	109, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	19,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	19,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	110, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
-	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	98,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	109, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
-	18,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
-	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	74,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
-	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	91,  // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
-	111, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	112, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	111, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	111, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	111, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	113, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
-	16,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	114, // 19: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	115, // 20: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	116, // 21: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	111, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	21,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	21,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	112, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	10,  // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
+	100, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	111, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	20,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
+	21,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	76,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	19,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
+	93,  // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
+	113, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	114, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	113, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	113, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	113, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	115, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	18,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	116, // 19: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	117, // 20: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	118, // 21: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,   // 22: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	117, // 23: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	35,  // 24: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	117, // 25: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	36,  // 26: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	73,  // 27: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	117, // 28: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	41,  // 29: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	118, // 30: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	112, // 31: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	47,  // 32: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	115, // 33: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	48,  // 34: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	119, // 23: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	37,  // 24: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	119, // 25: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	38,  // 26: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	75,  // 27: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	119, // 28: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	43,  // 29: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	120, // 30: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	114, // 31: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	49,  // 32: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	117, // 33: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	50,  // 34: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 35: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	99,  // 36: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	119, // 37: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	112, // 38: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	120, // 39: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	56,  // 40: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	110, // 41: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	115, // 42: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	100, // 43: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	101, // 44: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	102, // 45: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	103, // 46: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	104, // 47: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	101, // 36: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	121, // 37: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	114, // 38: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	122, // 39: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	58,  // 40: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	112, // 41: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	117, // 42: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	102, // 43: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	103, // 44: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	104, // 45: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	105, // 46: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	106, // 47: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
 	2,   // 48: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	115, // 49: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	114, // 50: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	69,  // 51: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	110, // 52: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	116, // 53: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	78,  // 54: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	79,  // 55: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	81,  // 56: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	19,  // 57: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	77,  // 58: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	76,  // 59: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	117, // 60: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	117, // 61: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	121, // 62: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	74,  // 63: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	70,  // 64: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	73,  // 65: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	73,  // 66: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	73,  // 67: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	73,  // 68: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	117, // 69: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	73,  // 70: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	73,  // 71: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	73,  // 72: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	72,  // 73: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	71,  // 74: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	73,  // 75: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	73,  // 76: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	73,  // 77: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	73,  // 78: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	75,  // 79: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	110, // 80: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	118, // 81: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	78,  // 82: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	81,  // 83: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	80,  // 84: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	78,  // 85: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	115, // 86: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	114, // 87: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	117, // 88: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	105, // 89: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	106, // 90: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	107, // 91: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	108, // 92: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	109, // 93: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	117, // 94: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	91,  // 95: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	91,  // 96: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	122, // 97: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	88,  // 98: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	109, // 99: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	91,  // 100: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	123, // 101: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	123, // 102: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	89,  // 103: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	89,  // 104: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	117, // 49: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	116, // 50: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	71,  // 51: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	112, // 52: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	118, // 53: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	80,  // 54: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	81,  // 55: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	83,  // 56: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	21,  // 57: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	79,  // 58: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	78,  // 59: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	119, // 60: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	119, // 61: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	123, // 62: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	76,  // 63: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	72,  // 64: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	75,  // 65: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	75,  // 66: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	75,  // 67: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	75,  // 68: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	119, // 69: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	75,  // 70: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	75,  // 71: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	75,  // 72: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	74,  // 73: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	73,  // 74: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	75,  // 75: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	75,  // 76: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	75,  // 77: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	75,  // 78: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	77,  // 79: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	112, // 80: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	120, // 81: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	80,  // 82: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	83,  // 83: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	82,  // 84: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	80,  // 85: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	117, // 86: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	116, // 87: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	119, // 88: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	107, // 89: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	108, // 90: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	109, // 91: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	110, // 92: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	111, // 93: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	119, // 94: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	93,  // 95: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	93,  // 96: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	124, // 97: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	90,  // 98: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	111, // 99: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	93,  // 100: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	125, // 101: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	125, // 102: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	91,  // 103: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	91,  // 104: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
 	4,   // 105: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 106: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 107: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 108: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 109: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 110: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 111: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 112: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 113: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 114: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 115: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 116: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 117: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 118: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 119: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 120: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 121: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 122: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 123: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	40,  // 124: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	43,  // 125: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	39,  // 126: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	38,  // 127: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	38,  // 128: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	37,  // 129: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	45,  // 130: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	49,  // 131: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	51,  // 132: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	50,  // 133: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	124, // 134: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	125, // 135: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	53,  // 136: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	54,  // 137: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	60,  // 138: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	62,  // 139: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	61,  // 140: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	61,  // 141: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	57,  // 142: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	59,  // 143: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	63,  // 144: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	64,  // 145: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	66,  // 146: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	67,  // 147: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	67,  // 148: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	82,  // 149: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	126, // 150: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	127, // 151: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	83,  // 152: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	86,  // 153: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 154: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	85,  // 155: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	87,  // 156: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	88,  // 157: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	95,  // 158: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	97,  // 159: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	92,  // 160: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	94,  // 161: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 162: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 163: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 164: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 165: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 166: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 167: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 168: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 169: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 170: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 171: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	128, // 172: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	116, // 173: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	116, // 174: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 175: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	116, // 176: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 177: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	116, // 178: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	116, // 179: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 180: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	42,  // 181: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	44,  // 182: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 183: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 184: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 185: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 186: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	46,  // 187: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	115, // 188: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	52,  // 189: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 190: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 191: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	129, // 192: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 193: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	55,  // 194: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 195: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	63,  // 196: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 197: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 198: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	58,  // 199: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 200: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	65,  // 201: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	16,  // 202: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 203: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	68,  // 204: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	68,  // 205: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	84,  // 206: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	130, // 207: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	84,  // 208: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	84,  // 209: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	114, // 210: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 211: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 212: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 213: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	90,  // 214: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	96,  // 215: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 216: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	93,  // 217: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 218: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	162, // [162:219] is the sub-list for method output_type
-	105, // [105:162] is the sub-list for method input_type
+	16,  // 106: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 107: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	22,  // 108: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	16,  // 109: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	16,  // 110: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	8,   // 111: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	11,  // 112: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	13,  // 113: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	24,  // 114: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	27,  // 115: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	28,  // 116: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	29,  // 117: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	30,  // 118: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	32,  // 119: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	34,  // 120: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	35,  // 121: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	33,  // 122: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	36,  // 123: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	42,  // 124: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	45,  // 125: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	41,  // 126: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	40,  // 127: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	40,  // 128: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	39,  // 129: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	47,  // 130: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	51,  // 131: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	53,  // 132: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	52,  // 133: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	126, // 134: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	127, // 135: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	55,  // 136: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	56,  // 137: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	6,   // 138: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	62,  // 139: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	64,  // 140: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	63,  // 141: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	63,  // 142: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	59,  // 143: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	61,  // 144: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	65,  // 145: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	66,  // 146: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	68,  // 147: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	69,  // 148: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	69,  // 149: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	84,  // 150: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	128, // 151: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	129, // 152: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	85,  // 153: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	88,  // 154: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	14,  // 155: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	87,  // 156: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	89,  // 157: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	90,  // 158: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	97,  // 159: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	99,  // 160: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	94,  // 161: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	96,  // 162: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 163: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 164: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	18,  // 165: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	23,  // 166: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 167: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 168: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	9,   // 169: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	12,  // 170: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 171: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	25,  // 172: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	130, // 173: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	118, // 174: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	118, // 175: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	31,  // 176: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	118, // 177: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 178: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	118, // 179: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	118, // 180: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	37,  // 181: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	44,  // 182: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	46,  // 183: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 184: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 185: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 186: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 187: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	48,  // 188: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	117, // 189: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	54,  // 190: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 191: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 192: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	131, // 193: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 194: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	57,  // 195: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	7,   // 196: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	3,   // 197: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	65,  // 198: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 199: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 200: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	60,  // 201: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 202: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	67,  // 203: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	18,  // 204: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 205: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	70,  // 206: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	70,  // 207: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	86,  // 208: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	132, // 209: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	86,  // 210: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	86,  // 211: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	116, // 212: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	15,  // 213: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 214: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 215: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	92,  // 216: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	98,  // 217: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 218: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	95,  // 219: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 220: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	163, // [163:221] is the sub-list for method output_type
+	105, // [105:163] is the sub-list for method input_type
 	105, // [105:105] is the sub-list for extension type_name
 	105, // [105:105] is the sub-list for extension extendee
 	0,   // [0:105] is the sub-list for field type_name
@@ -8791,14 +8908,14 @@ func file_control_proto_init() {
 	file_access_proto_init()
 	file_fleet_proto_init()
 	file_control_proto_msgTypes[1].OneofWrappers = []any{}
-	file_control_proto_msgTypes[13].OneofWrappers = []any{}
+	file_control_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   106,
+			NumMessages:   108,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

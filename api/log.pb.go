@@ -108,6 +108,9 @@ type Command struct {
 	// With apply_service: as in ApplyServiceRequest.
 	KeepOthersChanges bool    `protobuf:"varint,680,opt,name=keep_others_changes,json=keepOthersChanges,proto3" json:"keep_others_changes,omitempty"`
 	IfFileVersion     *uint32 `protobuf:"varint,681,opt,name=if_file_version,json=ifFileVersion,proto3,oneof" json:"if_file_version,omitempty"`
+	GroupDigest       []byte  `protobuf:"bytes,9100,opt,name=group_digest,json=groupDigest,proto3" json:"group_digest,omitempty"`
+	// What the leader adds to the order's receipt.
+	Receipt *OrderReceipt `protobuf:"bytes,9101,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// With keep: the goal in that request, with its signature checked.
 	LastGoal *Goal `protobuf:"bytes,581,opt,name=last_goal,json=lastGoal,proto3" json:"last_goal,omitempty"`
 	// With apply_service: the stores have, or may have, builds of this service that the controllers have forgotten.
@@ -326,6 +329,20 @@ func (x *Command) GetIfFileVersion() uint32 {
 		return *x.IfFileVersion
 	}
 	return 0
+}
+
+func (x *Command) GetGroupDigest() []byte {
+	if x != nil {
+		return x.GroupDigest
+	}
+	return nil
+}
+
+func (x *Command) GetReceipt() *OrderReceipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 func (x *Command) GetLastGoal() *Goal {
@@ -4401,8 +4418,17 @@ type OrderReceipt struct {
 	Digest []byte `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The version that the order gave a secret.
 	SecretVersion uint32 `protobuf:"varint,700,opt,name=secret_version,json=secretVersion,proto3" json:"secret_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The build that the order named. The digest leaves it out.
+	Build   string `protobuf:"bytes,9100,opt,name=build,proto3" json:"build,omitempty"`
+	Service string `protobuf:"bytes,9101,opt,name=service,proto3" json:"service,omitempty"`
+	// The random part of the token, or of the secret's id, that the order made.
+	Salt []byte `protobuf:"bytes,9102,opt,name=salt,proto3" json:"salt,omitempty"`
+	// The answers of the orders that have one.
+	Applied            *ApplyServiceResponse `protobuf:"bytes,9103,opt,name=applied,proto3" json:"applied,omitempty"`
+	Node               *Node                 `protobuf:"bytes,9104,opt,name=node,proto3" json:"node,omitempty"`
+	TokenExpiresUnixMs int64                 `protobuf:"varint,9105,opt,name=token_expires_unix_ms,json=tokenExpiresUnixMs,proto3" json:"token_expires_unix_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OrderReceipt) Reset() {
@@ -4487,6 +4513,48 @@ func (x *OrderReceipt) GetDigest() []byte {
 func (x *OrderReceipt) GetSecretVersion() uint32 {
 	if x != nil {
 		return x.SecretVersion
+	}
+	return 0
+}
+
+func (x *OrderReceipt) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *OrderReceipt) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *OrderReceipt) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
+	}
+	return nil
+}
+
+func (x *OrderReceipt) GetApplied() *ApplyServiceResponse {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
+func (x *OrderReceipt) GetNode() *Node {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *OrderReceipt) GetTokenExpiresUnixMs() int64 {
+	if x != nil {
+		return x.TokenExpiresUnixMs
 	}
 	return 0
 }
@@ -4990,7 +5058,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xea\"\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xc5#\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -5008,7 +5076,9 @@ const file_log_proto_rawDesc = "" +
 	"storesAway\x12\x14\n" +
 	"\x05retry\x18\t \x01(\bR\x05retry\x12/\n" +
 	"\x13keep_others_changes\x18\xa8\x05 \x01(\bR\x11keepOthersChanges\x12,\n" +
-	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x01R\rifFileVersion\x88\x01\x01\x120\n" +
+	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x01R\rifFileVersion\x88\x01\x01\x12\"\n" +
+	"\fgroup_digest\x18\x8cG \x01(\fR\vgroupDigest\x125\n" +
+	"\areceipt\x18\x8dG \x01(\v2\x1a.fleetwave.v1.OrderReceiptR\areceipt\x120\n" +
 	"\tlast_goal\x18\xc5\x04 \x01(\v2\x12.fleetwave.v1.GoalR\blastGoal\x12\x1d\n" +
 	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x12$\n" +
 	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\x128\n" +
@@ -5415,7 +5485,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05stage\x18\v \x01(\rR\x05stage\x12 \n" +
 	"\tconvicted\x18d \x01(\tB\x02\x18\x01R\tconvicted\x12\x1f\n" +
 	"\tproved_by\x18e \x03(\tB\x02\x18\x01R\bprovedBy\x12\x1d\n" +
-	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\xe5\x01\n" +
+	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\xc8\x03\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -5424,7 +5494,13 @@ const file_log_proto_rawDesc = "" +
 	"\trejection\x18\x05 \x01(\tR\trejection\x12\x14\n" +
 	"\x05order\x18\x06 \x01(\tR\x05order\x12\x16\n" +
 	"\x06digest\x18\a \x01(\fR\x06digest\x12&\n" +
-	"\x0esecret_version\x18\xbc\x05 \x01(\rR\rsecretVersion\"\xa1\x01\n" +
+	"\x0esecret_version\x18\xbc\x05 \x01(\rR\rsecretVersion\x12\x15\n" +
+	"\x05build\x18\x8cG \x01(\tR\x05build\x12\x19\n" +
+	"\aservice\x18\x8dG \x01(\tR\aservice\x12\x13\n" +
+	"\x04salt\x18\x8eG \x01(\fR\x04salt\x12=\n" +
+	"\aapplied\x18\x8fG \x01(\v2\".fleetwave.v1.ApplyServiceResponseR\aapplied\x12'\n" +
+	"\x04node\x18\x90G \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x122\n" +
+	"\x15token_expires_unix_ms\x18\x91G \x01(\x03R\x12tokenExpiresUnixMs\"\xa1\x01\n" +
 	"\n" +
 	"KeyRecords\x12\x1f\n" +
 	"\vlast_serial\x18\x01 \x01(\x04R\n" +
@@ -5551,7 +5627,8 @@ var file_log_proto_goTypes = []any{
 	(*Incident)(nil),                // 87: fleetwave.v1.Incident
 	(*Release)(nil),                 // 88: fleetwave.v1.Release
 	(*Proposal)(nil),                // 89: fleetwave.v1.Proposal
-	(CanaryRun_Result)(0),           // 90: fleetwave.v1.CanaryRun.Result
+	(*ApplyServiceResponse)(nil),    // 90: fleetwave.v1.ApplyServiceResponse
+	(CanaryRun_Result)(0),           // 91: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
 	46,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -5559,137 +5636,140 @@ var file_log_proto_depIdxs = []int32{
 	47,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
 	48,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
-	49,  // 5: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
-	2,   // 6: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	50,  // 7: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
-	3,   // 8: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	48,  // 9: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	48,  // 10: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	51,  // 11: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
-	5,   // 12: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	52,  // 13: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	53,  // 14: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	54,  // 15: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	55,  // 16: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	56,  // 17: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	57,  // 18: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	58,  // 19: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	58,  // 20: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	58,  // 21: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	59,  // 22: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	60,  // 23: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	61,  // 24: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	62,  // 25: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	6,   // 26: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	63,  // 27: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	64,  // 28: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	65,  // 29: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	8,   // 30: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
-	8,   // 31: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	66,  // 32: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	67,  // 33: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
-	67,  // 34: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
-	37,  // 35: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	68,  // 36: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	13,  // 37: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	69,  // 38: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	26,  // 39: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	70,  // 40: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	9,   // 41: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	10,  // 42: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	11,  // 43: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	14,  // 44: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	13,  // 45: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	71,  // 46: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	72,  // 47: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	73,  // 48: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	15,  // 49: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	16,  // 50: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	17,  // 51: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	31,  // 52: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	48,  // 53: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	74,  // 54: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	29,  // 55: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	75,  // 56: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	75,  // 57: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	12,  // 58: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	48,  // 59: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	50,  // 60: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 61: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	48,  // 62: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	76,  // 63: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	46,  // 64: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	77,  // 65: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	39,  // 66: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	46,  // 67: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	40,  // 68: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	78,  // 69: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	41,  // 70: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	42,  // 71: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	16,  // 72: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	43,  // 73: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	46,  // 74: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	46,  // 75: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	79,  // 76: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	80,  // 77: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 78: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	46,  // 79: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	48,  // 80: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 81: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	50,  // 82: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	22,  // 83: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	34,  // 84: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	81,  // 85: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	81,  // 86: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	60,  // 87: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	82,  // 88: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 89: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	35,  // 90: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	57,  // 91: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	49,  // 92: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	83,  // 93: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	84,  // 94: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	63,  // 95: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	33,  // 96: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	85,  // 97: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 98: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	38,  // 99: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	23,  // 100: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	24,  // 101: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	44,  // 102: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	32,  // 103: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	20,  // 104: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	31,  // 105: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	19,  // 106: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	86,  // 107: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18,  // 108: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	87,  // 109: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	30,  // 110: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	27,  // 111: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	25,  // 112: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	36,  // 113: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	88,  // 114: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	89,  // 115: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	45,  // 116: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	89,  // 117: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	88,  // 118: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 119: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	88,  // 120: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	88,  // 121: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	46,  // 122: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	86,  // 123: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	87,  // 124: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	78,  // 125: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	46,  // 126: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	85,  // 127: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	90,  // 128: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	86,  // 129: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	88,  // 130: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	131, // [131:131] is the sub-list for method output_type
-	131, // [131:131] is the sub-list for method input_type
-	131, // [131:131] is the sub-list for extension type_name
-	131, // [131:131] is the sub-list for extension extendee
-	0,   // [0:131] is the sub-list for field type_name
+	34,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
+	49,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	2,   // 7: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
+	50,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	3,   // 9: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
+	48,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	48,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	51,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	5,   // 13: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
+	52,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	53,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	54,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	55,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	56,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	57,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	58,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	58,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	58,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	59,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	60,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	61,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	62,  // 26: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	6,   // 27: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	63,  // 28: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	64,  // 29: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	65,  // 30: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	8,   // 31: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
+	8,   // 32: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	66,  // 33: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	67,  // 34: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	67,  // 35: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	37,  // 36: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	68,  // 37: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	13,  // 38: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	69,  // 39: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	26,  // 40: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	70,  // 41: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	9,   // 42: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	10,  // 43: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	11,  // 44: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	14,  // 45: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	13,  // 46: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	71,  // 47: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	72,  // 48: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	73,  // 49: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	15,  // 50: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	16,  // 51: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	17,  // 52: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	31,  // 53: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	48,  // 54: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	74,  // 55: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	29,  // 56: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	75,  // 57: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	75,  // 58: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	12,  // 59: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	48,  // 60: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	50,  // 61: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 62: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	48,  // 63: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	76,  // 64: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	46,  // 65: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	77,  // 66: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	39,  // 67: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	46,  // 68: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	40,  // 69: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	78,  // 70: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	41,  // 71: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	42,  // 72: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	16,  // 73: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	43,  // 74: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	46,  // 75: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	46,  // 76: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	79,  // 77: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	80,  // 78: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 79: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	46,  // 80: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	48,  // 81: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 82: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	50,  // 83: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	22,  // 84: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	34,  // 85: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	81,  // 86: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	81,  // 87: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	60,  // 88: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	82,  // 89: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 90: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	35,  // 91: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	57,  // 92: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	49,  // 93: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	83,  // 94: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	84,  // 95: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	63,  // 96: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	33,  // 97: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	85,  // 98: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 99: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	38,  // 100: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	23,  // 101: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	24,  // 102: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	44,  // 103: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	32,  // 104: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	20,  // 105: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	31,  // 106: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	19,  // 107: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	86,  // 108: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18,  // 109: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	87,  // 110: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	30,  // 111: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	27,  // 112: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	25,  // 113: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	36,  // 114: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	88,  // 115: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	89,  // 116: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	45,  // 117: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	89,  // 118: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	88,  // 119: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 120: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	88,  // 121: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	88,  // 122: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	46,  // 123: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	86,  // 124: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	87,  // 125: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	78,  // 126: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	46,  // 127: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	90,  // 128: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	48,  // 129: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	85,  // 130: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	91,  // 131: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	86,  // 132: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	88,  // 133: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	134, // [134:134] is the sub-list for method output_type
+	134, // [134:134] is the sub-list for method input_type
+	134, // [134:134] is the sub-list for extension type_name
+	134, // [134:134] is the sub-list for extension extendee
+	0,   // [0:134] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

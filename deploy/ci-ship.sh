@@ -1,6 +1,6 @@
 #!/bin/sh
 # ci-ship.sh PATH SERVICE PIPELINE_ID ships a build from CI, and exits as `fleetwave ship` does: 0 if it succeeded, 3 if it
-# was rolled back, 4 if it was refused. A second run with the same id follows the first one's rollout.
+# was rolled back, 4 if it was refused. A second run with the same id and files follows the first one's rollout.
 set -eu
 FLEETWAVE_IDENTITY=$(mktemp -d)
 export FLEETWAVE_IDENTITY

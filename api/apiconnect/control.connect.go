@@ -111,6 +111,8 @@ const (
 	ControlSetLimitsProcedure = "/fleetwave.v1.Control/SetLimits"
 	// ControlListAuditProcedure is the fully-qualified name of the Control's ListAudit RPC.
 	ControlListAuditProcedure = "/fleetwave.v1.Control/ListAudit"
+	// ControlGetKeyUseProcedure is the fully-qualified name of the Control's GetKeyUse RPC.
+	ControlGetKeyUseProcedure = "/fleetwave.v1.Control/GetKeyUse"
 	// ControlChangeControllerProcedure is the fully-qualified name of the Control's ChangeController
 	// RPC.
 	ControlChangeControllerProcedure = "/fleetwave.v1.Control/ChangeController"
@@ -180,7 +182,7 @@ type ControlClient interface {
 	// Makes a build known, and returns the fleet's signature on its manifest. Stores take no build without it.
 	RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error)
 	GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error)
-	// Accepted as soon as the build is registered, so that it spreads while it is still being stored.
+	// Some store must have the build, unless the caller has just registered it and is uploading it.
 	StartRollout(context.Context, *api.StartRolloutRequest) (*api.Rollout, error)
 	GetRollout(context.Context, *api.GetRolloutRequest) (*api.Rollout, error)
 	ListRollouts(context.Context, *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error)
@@ -214,6 +216,8 @@ type ControlClient interface {
 	GetAccess(context.Context, *api.GetAccessRequest) (*api.GetAccessResponse, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
+	// Says whether the caller has used an order's key. Whatever it orders with a used key changes nothing.
+	GetKeyUse(context.Context, *api.GetKeyUseRequest) (*api.GetKeyUseResponse, error)
 	// Puts a controller in the member list, gives it a vote, or takes both away.
 	ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error)
 	// Streams a backup of everything that was confirmed before the call. It holds none of the fleet's keys in the clear.
@@ -444,6 +448,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("ListAudit")),
 			connect.WithClientOptions(opts...),
 		),
+		getKeyUse: connect.NewClient[api.GetKeyUseRequest, api.GetKeyUseResponse](
+			httpClient,
+			baseURL+ControlGetKeyUseProcedure,
+			connect.WithSchema(controlMethods.ByName("GetKeyUse")),
+			connect.WithClientOptions(opts...),
+		),
 		changeController: connect.NewClient[api.ChangeControllerRequest, api.Done](
 			httpClient,
 			baseURL+ControlChangeControllerProcedure,
@@ -536,6 +546,7 @@ type controlClient struct {
 	getAccess        *connect.Client[api.GetAccessRequest, api.GetAccessResponse]
 	setLimits        *connect.Client[api.SetLimitsRequest, api.Done]
 	listAudit        *connect.Client[api.ListAuditRequest, api.ListAuditResponse]
+	getKeyUse        *connect.Client[api.GetKeyUseRequest, api.GetKeyUseResponse]
 	changeController *connect.Client[api.ChangeControllerRequest, api.Done]
 	backup           *connect.Client[api.BackupRequest, api.BackupPart]
 	rotateKeys       *connect.Client[api.KeysRequest, api.Done]
@@ -844,6 +855,15 @@ func (c *controlClient) ListAudit(ctx context.Context, req *api.ListAuditRequest
 	return nil, err
 }
 
+// GetKeyUse calls fleetwave.v1.Control.GetKeyUse.
+func (c *controlClient) GetKeyUse(ctx context.Context, req *api.GetKeyUseRequest) (*api.GetKeyUseResponse, error) {
+	response, err := c.getKeyUse.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ChangeController calls fleetwave.v1.Control.ChangeController.
 func (c *controlClient) ChangeController(ctx context.Context, req *api.ChangeControllerRequest) (*api.Done, error) {
 	response, err := c.changeController.CallUnary(ctx, connect.NewRequest(req))
@@ -934,7 +954,7 @@ type ControlHandler interface {
 	// Makes a build known, and returns the fleet's signature on its manifest. Stores take no build without it.
 	RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error)
 	GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error)
-	// Accepted as soon as the build is registered, so that it spreads while it is still being stored.
+	// Some store must have the build, unless the caller has just registered it and is uploading it.
 	StartRollout(context.Context, *api.StartRolloutRequest) (*api.Rollout, error)
 	GetRollout(context.Context, *api.GetRolloutRequest) (*api.Rollout, error)
 	ListRollouts(context.Context, *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error)
@@ -968,6 +988,8 @@ type ControlHandler interface {
 	GetAccess(context.Context, *api.GetAccessRequest) (*api.GetAccessResponse, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
+	// Says whether the caller has used an order's key. Whatever it orders with a used key changes nothing.
+	GetKeyUse(context.Context, *api.GetKeyUseRequest) (*api.GetKeyUseResponse, error)
 	// Puts a controller in the member list, gives it a vote, or takes both away.
 	ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error)
 	// Streams a backup of everything that was confirmed before the call. It holds none of the fleet's keys in the clear.
@@ -1194,6 +1216,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("ListAudit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlGetKeyUseHandler := connect.NewUnaryHandlerSimple(
+		ControlGetKeyUseProcedure,
+		svc.GetKeyUse,
+		connect.WithSchema(controlMethods.ByName("GetKeyUse")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlChangeControllerHandler := connect.NewUnaryHandlerSimple(
 		ControlChangeControllerProcedure,
 		svc.ChangeController,
@@ -1316,6 +1344,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlSetLimitsHandler.ServeHTTP(w, r)
 		case ControlListAuditProcedure:
 			controlListAuditHandler.ServeHTTP(w, r)
+		case ControlGetKeyUseProcedure:
+			controlGetKeyUseHandler.ServeHTTP(w, r)
 		case ControlChangeControllerProcedure:
 			controlChangeControllerHandler.ServeHTTP(w, r)
 		case ControlBackupProcedure:
@@ -1473,6 +1503,10 @@ func (UnimplementedControlHandler) SetLimits(context.Context, *api.SetLimitsRequ
 
 func (UnimplementedControlHandler) ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListAudit is not implemented"))
+}
+
+func (UnimplementedControlHandler) GetKeyUse(context.Context, *api.GetKeyUseRequest) (*api.GetKeyUseResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.GetKeyUse is not implemented"))
 }
 
 func (UnimplementedControlHandler) ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error) {

@@ -13,8 +13,9 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-// loginInURL splits an address into its scheme, its login, its host and the rest.
-var loginInURL = regexp.MustCompile(`(?is)^((?:http|ftp)s?://)([^/]*)@([^/]*)(.*)`)
+// loginInURL splits an address into its scheme, its login, its host and the rest. A password may have a slash, unless what
+// comes before that could be a port.
+var loginInURL = regexp.MustCompile(`(?is)^((?:http|ftp)s?://)([^/]*|[^/\[]*:\d*[^\d/].*)@([^/]*)(.*)`)
 
 // passwordHelper is a credential helper for git. The shell has printf built in, so it starts no process.
 const passwordHelper = `!f() { test "$1" != get || printf 'password=%s\n' "$FLEETWAVE_GIT_PASSWORD"; }; f`

@@ -32,6 +32,9 @@ func CheckInput(s *api.Service) error {
 			problems = append(problems, fmt.Errorf(format, args...))
 		}
 	}
+	_, login, _ := strings.Cut(loginInURL.FindString(s.GetSource().GetRepository()), "://")
+	need(!strings.ContainsAny(login, "/?#"), "source.repository does not show where its password ends: "+
+		"in a password write / as %%2F, ? as %%3F and # as %%23, and in a path write @ as %%40")
 	need(slices.Contains(StopSignals, s.Run.StopSignal),
 		"run.stop_signal is %q, and must be one of %s", s.Run.StopSignal, strings.Join(StopSignals, ", "))
 	for i, o := range s.Run.Overrides {

@@ -48,6 +48,7 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlListRolloutsProcedure:   viewers,
 	apiconnect.ControlListHostsProcedure:      viewers,
 	apiconnect.ControlListAuditProcedure:      viewers,
+	apiconnect.ControlGetKeyUseProcedure:      viewers,
 	apiconnect.ControlListSecretsProcedure:    viewers,
 	apiconnect.ControlGetAccessProcedure:      viewers,
 	apiconnect.ControlDescribeProcedure:       viewers,

@@ -3,9 +3,6 @@ package controller
 import (
 	"cmp"
 	"context"
-	"crypto/hmac"
-	"crypto/rand"
-	"crypto/sha256"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -67,16 +64,9 @@ func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (
 	if req.Retry {
 		cmd.Retry, cmd.LiftBars = true, answer.BarredBuilds
 	}
-	return orderThenRead(ctx, cmd, func(t *term, _ state.Result) (*api.ApplyServiceResponse, uint64, error) {
-		svc, err := t.state.Service(spec.Name)
-		if err != nil {
-			return nil, 0, err
-		}
-		answer.HostCount = uint32(t.state.Members(svc).GetCardinality())
-		answer.NeedsRollout = svc.Stable() != nil && !proto.Equal(svc.Stable().Run, svc.Spec.Run)
-		answer.PendingSettings = svc.PendingSettings()
-		return answer, 0, nil
-	})
+	cmd.GroupDigest, cmd.Receipt = req.GroupDigest, &api.OrderReceipt{Applied: answer}
+	receipt, err := orderForReceipt(ctx, cmd)
+	return receipt.GetApplied(), err
 }
 
 // replacedSettings reports the bars and the withdrawal that happened under the settings that spec is about to replace.
@@ -152,7 +142,10 @@ func (c control) RegisterBuild(ctx context.Context, req *api.RegisterBuildReques
 }
 
 func (control) StartRollout(ctx context.Context, req *api.StartRolloutRequest) (*api.Rollout, error) {
-	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_StartRollout{StartRollout: req}}
+	cmd := &api.Command{By: caller(ctx).GetName(), Key: req.Key, Service: req.Service, Kind: &api.Command_StartRollout{StartRollout: req}}
+	if err := termOf(ctx).checkStored(ctx, cmd); err != nil {
+		return nil, refusal(err)
+	}
 	return orderThenRead(ctx, cmd, readItsRollout)
 }
 
@@ -182,37 +175,35 @@ func (control) Approve(ctx context.Context, req *api.ApproveRequest) (*api.Rollo
 
 func (control) ChangeNode(ctx context.Context, req *api.ChangeNodeRequest) (*api.Node, error) {
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_ChangeNode{ChangeNode: req}}
-	return orderThenRead(ctx, cmd, func(t *term, _ state.Result) (*api.Node, uint64, error) {
-		return t.state.Node(req.Name), t.state.DecidedIndex(), nil
-	})
+	receipt, err := orderForReceipt(ctx, cmd)
+	return receipt.GetNode(), err
 }
 
 func (control) SetLimits(ctx context.Context, req *api.SetLimitsRequest) (*api.Done, error) {
 	return done(ctx, &api.Command{Key: req.Key, Kind: &api.Command_SetLimits{SetLimits: cmp.Or(req.Limits, &api.Limits{})}})
 }
 
-// CreateToken derives the secret from the order's key, so that a retry gets the same token while the log holds only its hash.
+// CreateToken derives the secret from a seed, so that a retry gets the same token while the log holds only its hash.
 func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*api.CreateTokenResponse, error) {
 	if err := fleet.CheckTokenRequest(req); err != nil {
 		return nil, wire.Refusal(connect.CodeInvalidArgument, err)
 	}
-	authority := c.Identity.Authority()
-	mac := hmac.New(sha256.New, authority.Secret())
-	mac.Write([]byte("token " + caller(ctx).Name + " " + cmp.Or(req.Key, rand.Text())))
-	token := c.Identity.FleetAddress()
-	token.Secret, token.Fingerprint = mac.Sum(nil), authority.Fingerprint()
-
-	record := &api.Token{
-		Hash: tokenHash(token.Secret), Role: req.Role, Name: req.Name, Labels: req.Labels, Services: req.Services,
-		MayLeave: req.MayLeave, MaxHosts: req.MaxHosts,
-		TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
+	secretOf := func(s seed) []byte { return s.derive("token " + s.by + " " + req.Key) }
+	command := func(s seed) *api.Command {
+		return &api.Command{Key: req.Key, Receipt: &api.OrderReceipt{Salt: s.salt}, Kind: &api.Command_CreateToken{CreateToken: &api.Token{
+			Hash: tokenHash(secretOf(s)), Role: req.Role, Name: req.Name, Labels: req.Labels, Services: req.Services,
+			MayLeave: req.MayLeave, MaxHosts: req.MaxHosts,
+			TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
+		}}}
 	}
-	cmd := &api.Command{Key: req.Key, Kind: &api.Command_CreateToken{CreateToken: record}}
-	return orderThenRead(ctx, cmd, func(t *term, _ state.Result) (*api.CreateTokenResponse, uint64, error) {
-		created, err := t.state.Token(record.Hash)
-		return &api.CreateTokenResponse{
-			Token: token.String(), ExpiresUnixMs: created.GetCreated().GetWallUnixMs() + created.GetTtlMs(),
-		}, 0, err
+	return orderWithSeed(ctx, c, command, func(s seed) (*api.CreateTokenResponse, error) {
+		receipt, err := orderForReceipt(ctx, command(s))
+		if err != nil {
+			return nil, err
+		}
+		token := c.Identity.FleetAddress()
+		token.Secret, token.Fingerprint = secretOf(s), s.fleetKey.Fingerprint
+		return &api.CreateTokenResponse{Token: token.String(), ExpiresUnixMs: receipt.TokenExpiresUnixMs}, nil
 	})
 }
 

@@ -47,6 +47,7 @@ func (t *term) order(ctx context.Context, cmd *api.Command) (state.Result, error
 	if err := t.admit(ctx, cmd); err != nil {
 		return state.Result{}, refusal(err)
 	}
+	asked := proto.CloneOf(cmd) // Carrying it out may fill in defaults.
 	out := t.submit(cmd)
 	if out.Err != nil && !out.InDoubt {
 		return state.Result{}, refusal(out.Err)
@@ -63,9 +64,20 @@ func (t *term) order(ctx context.Context, cmd *api.Command) (state.Result, error
 			fmt.Errorf("the order may or may not be carried out (%w): repeating it with the same key is safe", out.Err))
 	}
 	if out.Result.Err != nil {
-		return out.Result, refusal(out.Result.Err)
+		return out.Result, t.rejected(asked, out.Result.Err)
 	}
 	return out.Result, nil
+}
+
+// rejected is the refusal of an order that the log has rejected. If the order's receipt says so, that settles its other attempts too.
+func (t *term) rejected(cmd *api.Command, why error) error {
+	err := refusal(why).(*connect.Error)
+	t.locked(func() {
+		if receipt, repeats := t.state.Receipt(cmd); repeats && receipt.Rejection != "" {
+			err.Meta().Set(wire.RecordedHeader, "true")
+		}
+	})
+	return err
 }
 
 // admit makes the checks that come before a command is proposed, so any failure here is certainly a refusal.

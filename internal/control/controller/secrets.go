@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/hmac"
-	"crypto/rand"
-	"crypto/sha256"
 	"encoding/base32"
 	"fmt"
 	"slices"
@@ -28,11 +25,17 @@ func (c control) SetSecret(ctx context.Context, req *api.SetSecretRequest) (*api
 		return nil, wire.Refusal(connect.CodeInvalidArgument,
 			fmt.Errorf("a secret's value must have between 1 and %d bytes", fleet.MaxSecretBytes))
 	}
-	secret := &api.Secret{
-		Service: req.Service, Name: req.Name, Id: c.secretID(ctx, req), Binary: !utf8.Valid(req.Value) || bytes.ContainsRune(req.Value, 0),
+	command := func(s seed) *api.Command {
+		secret := &api.Secret{
+			Service: req.Service, Name: req.Name, Id: secretID(s, req), Binary: !utf8.Valid(req.Value) || bytes.ContainsRune(req.Value, 0),
+		}
+		c.Identity.Authority().EncryptSecret(secret, req.Value)
+		return &api.Command{Key: req.Key, RollOut: req.RollOut, Receipt: &api.OrderReceipt{Salt: s.salt}, Kind: &api.Command_SetSecret{SetSecret: secret}}
 	}
-	c.Identity.Authority().EncryptSecret(secret, req.Value)
-	cmd := &api.Command{Key: req.Key, RollOut: req.RollOut, Kind: &api.Command_SetSecret{SetSecret: secret}}
+	return orderWithSeed(ctx, c, command, func(s seed) (*api.SetSecretResponse, error) { return setSecret(ctx, req, command(s)) })
+}
+
+func setSecret(ctx context.Context, req *api.SetSecretRequest, cmd *api.Command) (*api.SetSecretResponse, error) {
 	return orderThenRead(ctx, cmd, func(t *term, result state.Result) (*api.SetSecretResponse, uint64, error) {
 		// A receipt that 0.2.0 has stored has no version.
 		newest := fleet.NewestSecret(t.state.Secrets(), req.Service, req.Name)
@@ -47,10 +50,8 @@ func (c control) SetSecret(ctx context.Context, req *api.SetSecretRequest) (*api
 
 // secretID names a new version of a secret. An order that is repeated gets the same id only if it has the same value, so the
 // state can tell a repeat from another order without being able to read either.
-func (c control) secretID(ctx context.Context, req *api.SetSecretRequest) string {
-	mac := hmac.New(sha256.New, c.Identity.Authority().Secret())
-	fmt.Fprintf(mac, "secret %q %q %q %q %q", caller(ctx).GetName(), cmp.Or(req.Key, rand.Text()), req.Service, req.Name, req.Value)
-	return base32.StdEncoding.EncodeToString(mac.Sum(nil))[:26]
+func secretID(s seed, req *api.SetSecretRequest) string {
+	return base32.StdEncoding.EncodeToString(s.derive(fmt.Sprintf("secret %q %q %q %q %q", s.by, req.Key, req.Service, req.Name, req.Value)))[:26]
 }
 
 func (control) DeleteSecret(ctx context.Context, req *api.DeleteSecretRequest) (*api.Done, error) {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"strings"
 
@@ -20,20 +21,61 @@ const (
 
 type receiptKey struct{ by, key string }
 
-// Answered returns the answer to an order whose author has used its key before. A repeat gets the first answer. Any other
+// Receipts returns the receipts of the orders that have had a key, with that of one author first. They must not be changed.
+func (s *State) Receipts(by, key string) (receipts []*api.OrderReceipt) {
+	if key == "" {
+		return nil
+	}
+	if own := s.receipts[receiptKey{by, key}]; own != nil {
+		receipts = append(receipts, own)
+	}
+	for _, r := range s.data.Receipts {
+		// That one author was denied says nothing of another.
+		if r.Key == key && r.By != by && (r.Rejection == "" || RejectionKind(r.RejectionKind) != Denied) {
+			receipts = append(receipts, r)
+		}
+	}
+	return receipts
+}
+
+// Receipt returns the receipt that has taken an order's key, or nil, and whether the order is a repeat of that one. Another author
+// takes a key only with the same kind of order for the same service, so teams need not keep their keys apart.
+func (s *State) Receipt(cmd *api.Command) (r *api.OrderReceipt, repeats bool) {
+	for _, r := range s.Receipts(cmd.By, cmd.Key) {
+		if r.By == cmd.By || r.Order == describeOrder(cmd) {
+			// Version 0.1.0 kept no digest.
+			return r, r.Digest == nil || bytes.Equal(r.Digest, orderDigest(cmd)) && s.isBuildOfReceipt(r, orderedBuild(cmd))
+		}
+	}
+	return nil, false
+}
+
+func orderedBuild(cmd *api.Command) string {
+	return fleet.Clip(cmd.GetStartRollout().GetBuild()+cmd.GetPublish().GetBuild(), 2*sha256.Size)
+}
+
+// isBuildOfReceipt allows for either id being shortened. A receipt of version 0.3.0 has the build only through its rollout.
+func (s *State) isBuildOfReceipt(r *api.OrderReceipt, build string) bool {
+	if _, rollout, err := s.FindRollout(r.Rollout); err == nil && r.Rollout != "" {
+		return strings.HasPrefix(rollout.Release.GetBuild(), build) || build == r.Build
+	}
+	return strings.HasPrefix(r.Build, build) || strings.HasPrefix(build, r.Build)
+}
+
+// Answered returns the answer to an order whose key has been taken. A repeat gets the first answer. Any other
 // order is rejected, since that answer would say that it had been carried out.
 func (s *State) Answered(cmd *api.Command) (Result, bool) {
-	r, ok := s.receipts[receiptKey{cmd.By, cmd.Key}]
+	r, repeats := s.Receipt(cmd)
 	switch {
-	case !ok:
+	case r == nil:
 		return Result{}, false
-	case r.Digest != nil && !bytes.Equal(r.Digest, orderDigest(cmd)): // Version 0.1.0 kept no digest.
+	case !repeats:
 		fate := "carried out"
 		if r.Rejection != "" {
 			fate = "refused"
 		}
-		return Result{Err: reject(Conflict, "the key %q belongs to a different order (%s), which was %s: give this one a key of its own",
-			cmd.Key, r.Order, fate)}, true
+		return Result{Err: reject(Conflict, "the key %q belongs to a different order (%s%s), which was %s: give this one a key of its own",
+			cmd.Key, r.Order, suffix(", with build ", fleet.Short(r.Build)), fate)}, true
 	case r.Rejection != "":
 		err := reject(RejectionKind(r.RejectionKind), "%s (this key's first answer: a new try needs a new key)", r.Rejection)
 		return Result{Err: err}, true
@@ -46,7 +88,50 @@ func newReceipt(cmd *api.Command) *api.OrderReceipt {
 	if cmd.Key == "" {
 		return nil
 	}
-	return &api.OrderReceipt{By: cmd.By, Key: cmd.Key, Order: describeOrder(cmd), Digest: orderDigest(cmd)}
+	r := beginReceipt(cmd)
+	r.By, r.Key, r.Order, r.Digest = cmd.By, cmd.Key, describeOrder(cmd), orderDigest(cmd)
+	return r
+}
+
+// beginReceipt notes what an order is about, for noteAnswer.
+func beginReceipt(cmd *api.Command) *api.OrderReceipt {
+	r := &api.OrderReceipt{Service: cmd.Service, Build: orderedBuild(cmd), Salt: cmd.Receipt.GetSalt()}
+	switch kind := cmd.Kind.(type) {
+	case *api.Command_ApplyService:
+		r.Applied = &api.ApplyServiceResponse{}
+		proto.Merge(r.Applied, cmd.Receipt.GetApplied())
+	case *api.Command_ChangeNode:
+		r.Node = &api.Node{Name: kind.ChangeNode.GetName()}
+	case *api.Command_CreateToken:
+		r.TokenExpiresUnixMs = kind.CreateToken.GetTtlMs()
+	}
+	return r
+}
+
+// noteAnswer completes the receipt of an order that has been carried out.
+func (s *State) noteAnswer(r *api.OrderReceipt) {
+	if svc, err := s.Service(r.Service); r.Applied != nil && err == nil {
+		r.Applied.HostCount = uint32(s.Members(svc).GetCardinality())
+		r.Applied.NeedsRollout = svc.Stable() != nil && !proto.Equal(svc.Stable().Run, svc.Spec.Run)
+		r.Applied.PendingSettings = svc.PendingSettings()
+	}
+	if r.Node != nil {
+		r.Node = proto.CloneOf(cmp.Or(s.Node(r.Node.Name), r.Node))
+	}
+	if r.TokenExpiresUnixMs != 0 {
+		r.TokenExpiresUnixMs += s.data.Now.GetWallUnixMs()
+	}
+}
+
+// AnswerTo returns a copy of the receipt of an order that has been carried out. If the order had no key, or its receipt is from before
+// they had answers, the answer is made from the present state.
+func (s *State) AnswerTo(cmd *api.Command) *api.OrderReceipt {
+	if r, repeats := s.Receipt(cmd); repeats && (r.Applied != nil || r.Node != nil || r.TokenExpiresUnixMs != 0) {
+		return proto.CloneOf(r)
+	}
+	r := beginReceipt(cmd)
+	s.noteAnswer(r)
+	return r
 }
 
 // describeOrder names an order in a few words, such as "start rollout, for search".
@@ -63,6 +148,9 @@ func (s *State) keepReceipt(r *api.OrderReceipt, result Result) {
 	r.Rollout, r.SecretVersion = result.Rollout, result.SecretVersion
 	if rejection, ok := result.Err.(*Rejection); ok {
 		r.RejectionKind, r.Rejection = uint32(rejection.Kind), rejection.Message
+		r.Service, r.Applied, r.Node = "", nil, nil // They may be of any size.
+	} else {
+		s.noteAnswer(r)
 	}
 	s.receipts[receiptKey{r.By, r.Key}] = r
 	s.data.Receipts = append(s.data.Receipts, r)
@@ -76,7 +164,7 @@ func (s *State) keepReceipt(r *api.OrderReceipt, result Result) {
 // orderDigest identifies an order. It covers all that the order asks for, except what may differ when the same command is
 // run again. So a new kind of order is compared in full, unless it is given a case here.
 func orderDigest(cmd *api.Command) []byte {
-	order := proto.CloneOf(&api.Command{Service: cmd.Service, RollOut: cmd.RollOut, Retry: cmd.Retry, Kind: cmd.Kind})
+	order := proto.CloneOf(&api.Command{Service: cmd.Service, RollOut: cmd.RollOut, Retry: cmd.Retry, GroupDigest: cmd.GroupDigest, Kind: cmd.Kind})
 	if field := kindOf(order); field != nil && field.Message() != nil {
 		// A reason is only for the record, and often quotes the time.
 		if reason := field.Message().Fields().ByName("reason"); reason != nil {
@@ -84,9 +172,9 @@ func orderDigest(cmd *api.Command) []byte {
 		}
 	}
 	switch kind := order.Kind.(type) {
-	case *api.Command_StartRollout: // A job that is run again may build other bytes.
+	case *api.Command_StartRollout: // The build is compared by itself.
 		kind.StartRollout.Build = ""
-	case *api.Command_Publish: // It may also fail in other words, but a failure is no repeat of a success.
+	case *api.Command_Publish: // A job that is run again may fail in other words, but a failure is no repeat of a success.
 		kind.Publish.Build = ""
 		if kind.Publish.Failure != "" {
 			kind.Publish.Failure = "failed"

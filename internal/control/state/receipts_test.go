@@ -28,6 +28,7 @@ func TestAKeyIsRefusedForADifferentOrder(t *testing.T) {
 		`steer {action: ACTION_ABORT rollout: "r1"}`:  `steer {action: ACTION_ABORT rollout: "r2"}`,
 		`publish {commit: "c1" build: "b"}`:           `publish {commit: "c2" build: "b"}`,
 		`publish {commit: "c1" failure: "no disk"}`:   `publish {commit: "c1" build: "b"}`,
+		`publish {commit: "c1" build: "a"}`:           `publish {commit: "c1" build: "b"}`,
 		`apply_service {name: "a"}`:                   `apply_service {name: "a" run {command: "x"}}`,
 		`set_secret {service: "a" name: "x"}`:         `set_secret {service: "a" name: "y"}`,
 		`set_secret {service: "a" name: "x" id: "1"}`: `set_secret {service: "a" name: "x" id: "2"}`,
@@ -48,14 +49,14 @@ func TestAKeyIsRefusedForAnotherService(t *testing.T) {
 	}
 }
 
-func TestARepeatMayDifferInWhatItBuiltAndWhy(t *testing.T) {
+func TestARepeatMayDifferInItsReasonButNotInItsBuild(t *testing.T) {
 	l := New(t, 3, nil)
-	ship := func(word string) string {
-		return l.Must(keyedOrder(t, `start_rollout {build: "`+l.Publish(word)+`"}`)).Rollout
-	}
-	if first, again := ship("v1"), ship("v1, built again"); first != again {
+	ship := func(build string) *api.Command { return keyedOrder(t, `start_rollout {build: "`+build+`"}`) }
+	v1 := l.Publish("v1")
+	if first, again := l.Must(ship(v1[:8])).Rollout, l.Must(ship(v1)).Rollout; first != again {
 		t.Errorf("the repeat started rollout %s beside %s", again, first)
 	}
+	rejected(l, ship(l.Publish("v1, built again")), "belongs to a different order")
 
 	l = New(t, 3, nil)
 	l.Must(keyedOrder(t, `freeze {reason: "at noon"}`))

@@ -16,6 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/support/realpath"
 )
 
 // Source is a build in the place where it was made, from which it is uploaded. It keeps no file open, and is safe for
@@ -124,7 +126,7 @@ func cut(path string, open func(string) (*os.File, error), chunkBytesFor func(si
 		return nil, fmt.Errorf("its manifest would be over the limit of %d bytes", MaxManifestBytes)
 	}
 	s := &Source{Manifest: &Manifest{Files: files, layout: l}, root: root, open: open, found: entries, sums: make([]Checksum, l.NumChunks())}
-	if whole, err := filepath.Abs(path); err == nil {
+	if whole, err := realpath.Abs(path); err == nil {
 		s.singleFile = whole != root
 	}
 	hashes := make([]byte, l.NumChunks()*sha256.Size)
@@ -165,7 +167,7 @@ type entry struct {
 
 // list gives the entries of the build at path, and the folder that their paths start from.
 func list(path string, open func(string) (*os.File, error)) (root string, files []entry, err error) {
-	if path, err = filepath.Abs(path); err != nil {
+	if path, err = realpath.Abs(path); err != nil {
 		return "", nil, err
 	}
 	info, err := os.Stat(path)

@@ -6,12 +6,14 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -30,6 +32,8 @@ const (
 	// build again in case its store has lost it.
 	askReadyEvery   = 500 * time.Millisecond
 	offerAgainEvery = 2 * time.Second
+	// offerElsewhereAfter is how long, beyond twice the time of the upload, the stores get to copy a build among themselves.
+	offerElsewhereAfter = 30 * time.Second
 )
 
 // Registry is the part of the controllers' API that a publisher uses.
@@ -65,7 +69,9 @@ type Publication struct {
 	base     *artifact.Source // the earlier build that deltas are made against, or nil
 	offer    *api.Offer
 	stores   []*api.Node
-	stalled  []*api.Node // the stores at which an upload has stalled, which have been moved to the end of stores
+	stalled  []*api.Node   // the stores at which an upload has stalled, which have been moved to the end of stores
+	holder   *api.Node     // the store that took the last upload
+	took     time.Duration // how long that upload took
 }
 
 // Progress is how far an upload has got.
@@ -120,7 +126,8 @@ func (p *Publication) SendsDeltas() bool { return p.base != nil }
 func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error {
 	var sent int64
 	furthest := map[string]int64{}
-	lastProgress := time.Now()
+	began := time.Now()
+	lastProgress := began
 	failures := map[string]error{}
 	for {
 		for _, store := range slices.Clone(p.stores) {
@@ -138,6 +145,7 @@ func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error
 				}
 			})
 			if err == nil {
+				p.holder, p.took = store, time.Since(began)
 				return nil
 			}
 			sent += u.sent.Load()
@@ -165,24 +173,37 @@ func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error
 
 // AwaitReady is called after Upload, and returns nil once stores of two regions have the build. Until then the
 // publisher may have the only other copy, so it keeps checking that some store has the build, and uploads it again if
-// none does.
+// none does. If the stores do not copy it, as when they cannot reach each other, it offers the build to each region in turn.
 func (p *Publication) AwaitReady(ctx context.Context) error {
-	for nextOffer := time.Now().Add(offerAgainEvery); ; {
+	var offers sync.WaitGroup
+	defer offers.Wait()
+	waiting, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	offers.Go(func() { stop(p.keepOffering(waiting)) })
+	for {
 		// Keep waiting if the controllers do not answer.
-		if b, err := p.registry.GetBuild(ctx, &api.GetBuildRequest{Build: p.Build}); err == nil && b.Ready != nil {
+		if b, err := p.registry.GetBuild(waiting, &api.GetBuildRequest{Build: p.Build}); err == nil && b.Ready != nil {
 			return nil
 		}
-		if began := time.Now(); began.After(nextOffer) {
-			if err := p.Upload(ctx, nil); err != nil {
-				return err
-			}
-			// A store reads the whole build back to answer, so a large one is offered less often.
-			nextOffer = time.Now().Add(max(offerAgainEvery, 2*time.Since(began)))
-		}
-		if !wait.Sleep(ctx, askReadyEvery) {
-			return fmt.Errorf("waiting for build %s to reach stores of two regions: %w", fleet.Short(p.Build), ctx.Err())
+		if !wait.Sleep(waiting, askReadyEvery) {
+			return fmt.Errorf("waiting for build %s to reach stores of two regions: %w", fleet.Short(p.Build), cmp.Or(ctx.Err(), context.Cause(waiting)))
 		}
 	}
+}
+
+func (p *Publication) keepOffering(ctx context.Context) error {
+	elsewhereAt := time.Now().Add(offerElsewhereAfter + 2*p.took)
+	// A store reads the whole build back to answer, so a large one is offered less often.
+	for pause := offerAgainEvery; wait.Sleep(ctx, pause); pause = max(offerAgainEvery, 2*p.took) {
+		if time.Now().After(elsewhereAt) {
+			same, others := splitByRegion(p.stores, p.holder.GetRegion())
+			p.stores = append(others, same...)
+		}
+		if err := p.Upload(ctx, nil); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 // nearestFirst puts the stores of the nearest region first, and otherwise keeps their order. That is the caller's own
@@ -192,15 +213,19 @@ func nearestFirst(ctx context.Context, id *identity.Identity, stores []*api.Node
 	if !slices.ContainsFunc(stores, func(store *api.Node) bool { return store.Region == region }) {
 		region = quickest(ctx, stores).GetRegion()
 	}
-	var near, far []*api.Node
+	near, far := splitByRegion(stores, region)
+	return append(near, far...)
+}
+
+func splitByRegion(stores []*api.Node, region string) (inside, outside []*api.Node) {
 	for _, store := range stores {
 		if store.Region == region {
-			near = append(near, store)
+			inside = append(inside, store)
 		} else {
-			far = append(far, store)
+			outside = append(outside, store)
 		}
 	}
-	return append(near, far...)
+	return inside, outside
 }
 
 // quickest returns the store that first accepts a connection, or nil if none does.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -16,9 +17,11 @@ import (
 
 // An application is one service of a file, and what applying it will do.
 type application struct {
-	service *api.Service
-	changes []settingChange
-	move    hostMove
+	service  *api.Service
+	changes  []settingChange
+	move     hostMove
+	key      string
+	repeated bool // the key has been used
 }
 
 func (a *app) applyCommand() *cobra.Command {
@@ -35,17 +38,31 @@ func (a *app) applyCommand() *cobra.Command {
 		// Each service is an order of its own. So all that can be checked is checked before the first is given.
 		applications := make([]application, len(services))
 		for i, service := range services {
-			if applications[i], err = a.prepare(ctx, service, allowStop); err != nil {
-				return refusedError(err)
+			// The first has the command's own key, so that a used key is noticed however many services the file has.
+			ownKey := key
+			if i > 0 {
+				ownKey += "/" + service.Name
 			}
+			if used, err := a.keyIsUsed(ctx, ownKey, service.Name); err != nil {
+				return err
+			} else if used {
+				applications[i] = application{service: service, repeated: true}
+			} else if applications[i], err = a.prepare(ctx, service, allowStop); err != nil {
+				return refusedError(err)
+			} else if i > 0 {
+				if err := a.pinSecrets(ctx, proto.CloneOf(service)); err != nil {
+					return refusedError(err)
+				}
+			}
+			applications[i].key = ownKey
 		}
+		digest := groupDigest(services)
 		for i, next := range applications {
-			request := &api.ApplyServiceRequest{Key: key, Service: next.service, Retry: retry, RollOut: !hold, KeepOthersChanges: !takeBack}
+			request := &api.ApplyServiceRequest{
+				Key: next.key, Service: next.service, Retry: retry, RollOut: !hold, KeepOthersChanges: !takeBack, GroupDigest: digest,
+			}
 			if ifVersion >= 0 {
 				request.IfFileVersion = new(uint32(ifVersion))
-			}
-			if len(services) > 1 {
-				request.Key += "/" + next.service.Name
 			}
 			applied, err := a.client.ApplyService(ctx, request)
 			if err != nil && len(services) > 1 {
@@ -53,6 +70,9 @@ func (a *app) applyCommand() *cobra.Command {
 			}
 			if err != nil {
 				return orderError(err, key)
+			}
+			if next.repeated {
+				a.notef(repeatNote)
 			}
 			if err := a.show(applied, func() { a.printApplied(ctx, args[0], next, applied, retry) }); err != nil {
 				return err
@@ -66,6 +86,19 @@ func (a *app) applyCommand() *cobra.Command {
 	c.Flags().BoolVar(&retry, "retry", false, "lift every bar that was set under other settings than the file's")
 	c.Flags().BoolVar(&allowStop, "allow-stop", false, "apply a hosts section that stops the service on most of its hosts")
 	return c
+}
+
+// groupDigest identifies the services of a file that has several.
+func groupDigest(services []*api.Service) []byte {
+	if len(services) == 1 {
+		return nil
+	}
+	digest := sha256.New()
+	for _, service := range services {
+		encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(service) // Its order will meet any error again.
+		fmt.Fprintf(digest, "%d %s", len(encoded), encoded)
+	}
+	return digest.Sum(nil)
 }
 
 func (a *app) prepare(ctx context.Context, service *api.Service, allowStop bool) (application, error) {

@@ -5,6 +5,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,11 +13,14 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
@@ -40,6 +44,11 @@ type app struct {
 
 	// givesOrder means that the command changes the fleet, so that exit code 1 would deny what it has done.
 	givesOrder bool
+	// key is that of the command's order, and keyGiven means that the operator chose it, perhaps not for the first time.
+	key      string
+	keyGiven bool
+	// preparations counts the orders so far that change nothing for hosts, so that the command as a whole can still be refused.
+	preparations int64
 
 	// Set by connect.
 	id     *identity.Identity
@@ -65,6 +74,9 @@ func Main() int {
 	exit, ran := errors.AsType[*exitError](err)
 	if !ran {
 		exit = &exitError{ExitUsage, fmt.Errorf("%w\nSee `%s --help`", err, cmd.CommandPath())}
+	}
+	if exit.code == ExitUnknown && a.key != "" && !strings.Contains(fmt.Sprint(exit.err), "--key "+a.key) {
+		exit.err = errors.Join(exit.err, fmt.Errorf("a repeat with --key %s gives the answer, and will not run twice", a.key))
 	}
 	if exit.err != nil {
 		fmt.Fprintln(a.stderr, "fleetwave:", printable(client.Message(exit.err)))
@@ -260,12 +272,15 @@ func (a *app) order(use, short string, give func(ctx context.Context, key string
 	var key string
 	c := command(use, short, a.connected(func(ctx context.Context, args []string) error {
 		a.givesOrder = true
-		repeated := key != ""
-		if !repeated {
-			key = client.NewKey()
-		}
-		err := give(ctx, key, args)
-		if exit, ok := errors.AsType[*exitError](err); ok && exit.code == ExitRefused && repeated {
+		a.key, a.keyGiven = cmp.Or(key, client.NewKey()), key != ""
+		err := give(ctx, a.key, args)
+		switch exit, ok := errors.AsType[*exitError](err); {
+		case !ok || exit.code != ExitRefused:
+		case a.client.CarriedOut() > a.preparations:
+			exit.code = ExitUnknown
+			exit.err = errors.Join(exit.err, fmt.Errorf("only a part was carried out, under --key %s: "+
+				"mend what was refused, and run the command with a new key", a.key))
+		case a.keyGiven && exit.err != nil:
 			exit.err = fmt.Errorf(
 				"%w\nThis attempt was refused, but an earlier one with the same key may have been carried out", exit.err)
 		}
@@ -274,3 +289,18 @@ func (a *app) order(use, short string, give func(ctx context.Context, key string
 	c.Flags().StringVar(&key, "key", "", "an idempotency `key`: an order that is repeated with the same key is carried out only once")
 	return c
 }
+
+// keyIsUsed reports whether an order's key is known to have been used, by this operator or to apply a service, if one is named. The
+// order then changes nothing, so it needs no preparing, and must not be judged by the present state.
+func (a *app) keyIsUsed(ctx context.Context, key, applying string) (bool, error) {
+	if !a.keyGiven {
+		return false, nil
+	}
+	use, err := a.client.GetKeyUse(ctx, &api.GetKeyUseRequest{OrderKey: key, Service: applying})
+	if connect.CodeOf(err) == connect.CodeUnavailable {
+		return false, refusedError(err)
+	}
+	return use.GetUsed(), nil // Any other failure is for the order to explain.
+}
+
+const repeatNote = "This key has been used, so nothing is changed now. This is the answer that it got then."

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+	"github.com/fleetwave/fleetwave/internal/support/realpath"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
@@ -122,7 +123,7 @@ func (a *app) contextCommand() *cobra.Command {
 	}
 	add := change("add NAME FOLDER", "Name a folder of credentials, and make it current",
 		func(saved *contexts, args []string) error {
-			dir, err := filepath.Abs(args[1])
+			dir, err := realpath.Abs(args[1])
 			if err == nil {
 				_, err = identity.Load(dir)
 			}

@@ -82,8 +82,8 @@ func (a *app) findRollout(ctx context.Context, name string) (*api.Rollout, error
 }
 
 // follow shows a rollout's progress until it ends. Progress comes from a relay, but only the leader is trusted for the
-// ending. If uploaded is not nil, it delivers the result of the build's upload; with detach, follow returns then.
-func (a *app) follow(ctx context.Context, rollout *api.Rollout, uploaded <-chan error, detach bool, view *progress) error {
+// ending. If ready is not nil, it says when stores of two regions have the build; with detach, follow returns then.
+func (a *app) follow(ctx context.Context, rollout *api.Rollout, ready <-chan error, detach bool, view *progress) error {
 	following, stop := context.WithCancel(ctx)
 	defer stop()
 	go a.client.Watch(following, &api.StatusRequest{Service: rollout.Service}, view.update)
@@ -100,23 +100,21 @@ func (a *app) follow(ctx context.Context, rollout *api.Rollout, uploaded <-chan 
 
 	for {
 		select {
-		case err := <-uploaded:
-			uploaded = nil
-			if err != nil {
-				return a.abandon(ctx, rollout, err, view)
-			}
-			if detach {
+		case err := <-ready:
+			switch {
+			case err != nil && ctx.Err() != nil: // The other case reports that.
+			case err != nil && detach:
+				return &exitError{ExitUnknown,
+					fmt.Errorf("rollout %s goes on, but its build is not known to be in two regions: %w", rollout.Id, err)}
+			case err != nil:
+				view.line("The build is not known to be in two regions yet: %s", client.Message(err))
+			case detach:
 				view.close()
 				return a.showf(rollout, "Follow it with `fleetwave watch %s`.", rollout.Id)
 			}
 		case r := <-ended:
 			if r.err == nil {
 				return a.printEnding(r.rollout, view)
-			}
-			if uploaded != nil {
-				if err := <-uploaded; err != nil {
-					return a.abandon(ctx, rollout, err, view)
-				}
 			}
 			why := client.Message(r.err)
 			if ctx.Err() != nil {

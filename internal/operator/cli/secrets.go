@@ -22,7 +22,7 @@ func (a *app) secretSetCommand() *cobra.Command {
 	var hold bool
 	c := a.order("set SERVICE NAME", "Store a secret's value from standard input, and roll it out",
 		func(ctx context.Context, key string, args []string) error {
-			value, err := a.readSecret()
+			value, err := a.readSecret(ctx)
 			if err != nil {
 				return refusedError(err)
 			}
@@ -48,11 +48,9 @@ func (a *app) secretSetCommand() *cobra.Command {
 }
 
 // readSecret reads all of standard input or, on a terminal, one line without showing it.
-func (a *app) readSecret() ([]byte, error) {
-	if stdin := int(os.Stdin.Fd()); term.IsTerminal(stdin) {
-		fmt.Fprint(a.stderr, "Value: ")
-		defer fmt.Fprintln(a.stderr)
-		return term.ReadPassword(stdin)
+func (a *app) readSecret(ctx context.Context) ([]byte, error) {
+	if term.IsTerminal(int(os.Stdin.Fd())) {
+		return a.promptForSecret(ctx)
 	}
 	// One byte too many makes the controllers refuse the value, so it is never cut short silently.
 	return io.ReadAll(io.LimitReader(os.Stdin, fleet.MaxSecretBytes+1))

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,9 +17,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/publish"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
-
-// abortTimeout bounds the attempt to abort a rollout after a failed or interrupted upload.
-const abortTimeout = 15 * time.Second
 
 func (a *app) shipCommand() *cobra.Command {
 	var (
@@ -47,7 +43,8 @@ func (a *app) shipCommand() *cobra.Command {
 	return required(c, "service")
 }
 
-// ship starts a rollout and follows it. Unless the request names a build or a commit, it uploads the program meanwhile.
+// ship starts a rollout and follows it. Unless the request names a build or a commit, it first uploads the program, so that
+// this process may die at any point: it leaves no rollout, or one that can do without it.
 func (a *app) ship(ctx context.Context, request *api.StartRolloutRequest, args []string, program *programFlags, detach bool) error {
 	view := a.newProgress()
 	defer view.close()
@@ -55,8 +52,11 @@ func (a *app) ship(ctx context.Context, request *api.StartRolloutRequest, args [
 	var (
 		rollout     *api.Rollout
 		publication *publish.Publication
-		err         error
 	)
+	repeated, err := a.keyIsUsed(ctx, request.Key, "")
+	if err != nil {
+		return err
+	}
 	if request.Build == "" && request.Commit == "" {
 		defer program.cleanUp()
 		if publication, err = a.register(ctx, a.client, request.Service, args, program, view); err != nil {
@@ -64,25 +64,56 @@ func (a *app) ship(ctx context.Context, request *api.StartRolloutRequest, args [
 		}
 		request.Build = publication.Build
 	}
-
-	// Hosts can fetch a build while it is being uploaded, so the upload and the rollout start together.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	uploaded := make(chan error, 1)
-	if publication == nil {
-		uploaded <- nil
-	} else {
-		go func() { uploaded <- uploadForRollout(ctx, publication, view) }()
+	switch {
+	case repeated:
+	case publication != nil:
+		err = publication.Upload(ctx, view.uploading)
+	case request.Build != "":
+		err = a.checkStored(ctx, request.Build)
+	}
+	if err != nil && ctx.Err() != nil {
+		return refusedError(errors.New("the upload was interrupted, so no rollout was ordered"))
+	} else if err != nil {
+		return refusedError(err)
 	}
 	if rollout, err = a.client.StartRollout(ctx, request); err != nil {
 		return orderError(err, request.Key)
+	}
+	if repeated {
+		view.line(repeatNote)
 	}
 	view.begin(rollout)
 	// The saved member list may be out of date, so refresh it before warning.
 	if a.missingServers() != "" && a.client.RefreshMemberList(ctx) == nil && a.missingServers() != "" {
 		view.line("Warning: %s.", a.missingServers())
 	}
-	return a.follow(ctx, rollout, uploaded, detach, view)
+	if rollout.Ending != nil {
+		return a.printEnding(rollout, view)
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ready := make(chan error, 1)
+	if publication == nil {
+		ready <- nil
+	} else {
+		go func() { ready <- publication.AwaitReady(ctx) }()
+	}
+	return a.follow(ctx, rollout, ready, detach, view)
+}
+
+// checkStored refuses a build that was never uploaded in full. If this operator has just registered it, the controllers would take it
+// that the upload is under way.
+func (a *app) checkStored(ctx context.Context, build string) error {
+	var b *api.Build
+	bestEffort(ctx, func(ctx context.Context) (err error) {
+		b, err = a.client.GetBuild(ctx, &api.GetBuildRequest{Build: build})
+		return err
+	})
+	if b != nil && b.Recovered == nil && len(b.Stores)+len(b.AbsentStores) == 0 {
+		return fmt.Errorf("no store is known to have build %s: ship its files", short(b.Id))
+	}
+	return nil
 }
 
 // missingServers says which servers must still be enrolled before any rollout can succeed, or is empty.
@@ -156,17 +187,6 @@ func (a *app) register(ctx context.Context, registry publish.Registry, service s
 	return publication, nil
 }
 
-func uploadForRollout(ctx context.Context, publication *publish.Publication, view *progress) error {
-	if err := publication.Upload(ctx, view.uploading); err != nil {
-		return err
-	}
-	// One store has it now, so the rollout can do without this process, and a failure from here on does not end it.
-	if err := publication.AwaitReady(ctx); err != nil && ctx.Err() == nil {
-		view.line("The build is not known to be in two regions yet: %s", client.Message(err))
-	}
-	return nil
-}
-
 // fetchBase returns the service's base after fetching it into a folder, if one is given. Without a base the upload is only larger.
 func (a *app) fetchBase(ctx context.Context, service, folder string) []*artifact.Source {
 	if folder == "" {
@@ -191,24 +211,4 @@ func cut(path string) (*artifact.Source, error) {
 		err = fmt.Errorf("%w: PATH is the file or folder that your build left", err)
 	}
 	return source, err
-}
-
-// abandon aborts a rollout whose build will not arrive, which would otherwise hold the service until its deadline.
-func (a *app) abandon(ctx context.Context, rollout *api.Rollout, cause error, view *progress) error {
-	reason := "the upload failed: " + client.Message(cause)
-	if ctx.Err() != nil {
-		reason = "the upload was interrupted"
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
-	defer cancel()
-	_, abortErr := a.client.Steer(ctx,
-		&api.SteerRequest{Rollout: rollout.Id, Action: api.SteerRequest_ACTION_ABORT, Reason: reason})
-	// The abort fails if the rollout has just ended. In both cases the ending is what the operator needs.
-	ended, err := a.awaitEnding(ctx, rollout.Id, view)
-	if err != nil {
-		return &exitError{ExitUnknown, errors.Join(
-			fmt.Errorf("%s, and rollout %s is not known to have ended: see `fleetwave watch %[2]s`",
-				reason, rollout.Id), abortErr)}
-	}
-	return a.printEnding(ended, view)
 }

@@ -40,18 +40,24 @@ func (a *app) upgradeCommand() *cobra.Command {
 			defer os.RemoveAll(scratch)
 			build := filepath.Join(scratch, "agent")
 			binaries, err := gather(paths, build)
+			var repeated bool
 			if err == nil {
-				err = a.checkUpgrade(ctx, binaries)
+				repeated, err = a.keyIsUsed(ctx, key, "")
 			}
-			if err == nil {
-				err = a.recordInstalledAgents(ctx, key, filepath.Join(scratch, fleet.AgentInstalledFile))
+			if err == nil && !repeated {
+				if err = a.checkUpgrade(ctx, binaries); err == nil {
+					err = a.recordInstalledAgents(ctx, key, filepath.Join(scratch, fleet.AgentInstalledFile))
+				}
 			}
 			if err == nil {
 				_, err = a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key + "-waves", Service: spec})
 			}
-			if err != nil {
+			if _, chosen := errors.AsType[*exitError](err); chosen {
+				return err
+			} else if err != nil {
 				return refusedError(err)
 			}
+			a.preparations = a.client.CarriedOut()
 			request.Key = key
 			return a.ship(ctx, &request, []string{build}, &programFlags{}, detach)
 		})
@@ -211,7 +217,11 @@ func (a *app) recordInstalledAgents(ctx context.Context, key, path string) error
 	aside := *a // Standard output is for the upgrade itself.
 	aside.stdout = a.stderr
 	request := &api.StartRolloutRequest{Key: key + "-first", Service: fleet.AgentService, IfIdle: true, DespiteFreeze: true}
-	if aside.ship(ctx, request, []string{path}, &programFlags{}, false) != nil {
+	err = aside.ship(ctx, request, []string{path}, &programFlags{}, false)
+	if exit, ok := errors.AsType[*exitError](err); ok && exit.code == ExitUnknown {
+		return &exitError{ExitUnknown, fmt.Errorf("the installed agents may still be being recorded, and the upgrade itself has not begun: "+
+			"to go on, repeat it with --key %s", key)}
+	} else if err != nil {
 		return fmt.Errorf("the installed agents could not be recorded: see `fleetwave history %s`", fleet.AgentService)
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish/publishtest"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
 )
@@ -84,6 +85,7 @@ func TestAFirstUpgradeIsRefusedBeforeItGivesAnyOrder(t *testing.T) {
 // orderBook is a fleet that has never been upgraded. It notes each order, and starts no rollout.
 type orderBook struct {
 	neverUpgraded
+	store  *api.Node
 	orders []string
 }
 
@@ -91,8 +93,8 @@ func (*orderBook) ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHo
 	return new(api.ListHostsResponse), nil
 }
 
-func (*orderBook) RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
-	return &api.RegisterBuildResponse{Stores: []*api.Node{{Name: "store"}}}, nil
+func (b *orderBook) RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
+	return &api.RegisterBuildResponse{Stores: []*api.Node{b.store}}, nil
 }
 
 func (*orderBook) GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error) {
@@ -110,7 +112,9 @@ func (b *orderBook) StartRollout(_ context.Context, r *api.StartRolloutRequest) 
 }
 
 func TestRunsOfAFirstUpgradeWithOneKeyGiveTheSameOrders(t *testing.T) {
-	book, id := new(orderBook), identitytest.NewFleet(t).Identity(&api.Node{Name: "admin", Role: api.Role_ROLE_ADMIN})
+	fleet := identitytest.NewFleet(t)
+	book := &orderBook{store: publishtest.Store(t, fleet, "east", func() {})}
+	id := fleet.Identity(&api.Node{Name: "admin", Role: api.Role_ROLE_ADMIN})
 	a := &app{client: client.New(id), id: id, stderr: io.Discard}
 	a.client.ControlClient = book
 	_ = a.recordInstalledAgents(t.Context(), "key", filepath.Join(t.TempDir(), "installed"))

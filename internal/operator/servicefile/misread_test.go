@@ -21,6 +21,8 @@ func TestWhatWouldBeDroppedOrMisreadIsRefused(t *testing.T) {
 		"run:\n  command: a\n  env:\n    A: &copy; Corvane":                "f:5: &copy",
 		"run:\n  command: a\n  env:\n    A: &a b\n    B: *a":               "",
 		"run: &unused {command: a}":                                        "",
+		run + "source: {repository: 'http://u:12/34@host/r'}":              "where its password ends",
+		run + "source: {repository: 'http://u:12%2F34@host:80/r'}":         "",
 		env("PORT: 3000"):                                                  "Fleetwave sets itself",
 		env("PORT: {secret: port}"):                                        "Fleetwave sets itself",
 		env("FLEETWAVE_REGION: europe"):                                    "Fleetwave sets itself",

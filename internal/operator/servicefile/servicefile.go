@@ -20,6 +20,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/realpath"
 )
 
 //go:embed template.yaml
@@ -39,7 +40,8 @@ func ReadAll(path string) ([]*api.Service, error) {
 	services, err := ParseAll(path, text)
 	for _, s := range services {
 		if first, _, _ := strings.Cut(s.GetSource().GetRepository(), "/"); first == "." || first == ".." {
-			if s.Source.Repository, err = filepath.Abs(filepath.Join(filepath.Dir(path), s.Source.Repository)); err != nil {
+			folder, _ := filepath.Split(path)
+			if s.Source.Repository, err = realpath.Abs(folder + s.Source.Repository); err != nil {
 				return nil, err
 			}
 		}

@@ -31,6 +31,7 @@ func (s *Secrets) Add(value string) {
 	for _, quoted := range []string{string(inJSON), strconv.Quote(value)} {
 		texts = append(texts, quoted[1:len(quoted)-1])
 	}
+	texts = append(texts, quotedForms(value)...)
 	for line := range strings.Lines(value) {
 		if line = strings.TrimSpace(line); len(line) >= minLineBytes {
 			texts = append(texts, line)

@@ -63,12 +63,13 @@ type Client struct {
 	// for that attempt alone. Set it before the first call.
 	Observe func(to *api.Node, procedure string, request proto.Message) func(response proto.Message, err error)
 
-	id        *identity.Identity // nil while enrolling
-	http      *http.Client
-	nodes     func() []*api.Node
-	region    string
-	pinned    bool
-	preferred atomic.Pointer[api.Node]
+	id         *identity.Identity // nil while enrolling
+	http       *http.Client
+	nodes      func() []*api.Node
+	region     string
+	pinned     bool
+	preferred  atomic.Pointer[api.Node]
+	carriedOut atomic.Int64
 }
 
 // New returns a client of the controllers in the identity's member list, as it is at each call.
@@ -100,6 +101,9 @@ func newClient(httpClient *http.Client, nodes func() []*api.Node) *Client {
 // Close hangs up idle connections. The client can still be used.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
+// CarriedOut is how many of this client's orders are known to have been carried out.
+func (c *Client) CarriedOut() int64 { return c.carriedOut.Load() }
+
 // NewKey returns a key for a new order.
 func NewKey() string { return rand.Text() }
 
@@ -123,6 +127,7 @@ type failure struct {
 	err      error
 	code     connect.Code
 	refused  bool // this attempt will certainly not be carried out
+	recorded bool // nor will any other attempt with its key
 	answered bool // the error came from a controller, not from the network
 	founding bool // that controller has not had a leader yet
 }
@@ -154,9 +159,12 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 				response, f := c.observedAttempt(ctx, send, request, to, round)
 				if f == nil {
 					c.preferred.Store(to)
+					if isOrder {
+						c.carriedOut.Add(1)
+					}
 					return response, nil
 				}
-				fateUnknown = fateUnknown || !f.refused
+				fateUnknown = (fateUnknown || !f.refused) && !f.recorded
 				if !f.transient() {
 					return nil, f.callError(fateUnknown)
 				}
@@ -236,6 +244,7 @@ func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyReq
 	f := &failure{code: connect.CodeOf(err), refused: Refused(err) || !connected.Load(), answered: connect.IsWireError(err)}
 	if e, ok := errors.AsType[*connect.Error](err); ok {
 		f.founding = e.Meta().Get(wire.FoundingHeader) != ""
+		f.recorded = e.Meta().Get(wire.RecordedHeader) != ""
 	}
 	switch {
 	case f.answered, f.code == connect.CodeUnimplemented, f.code == connect.CodeResourceExhausted:

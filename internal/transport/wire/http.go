@@ -50,6 +50,9 @@ var anonymousProcedures = []string{
 
 var httpProtocols = []string{"h2", "http/1.1"}
 
+// RecordedHeader marks a refusal that is on record under the order's key, so that no other attempt can be carried out either.
+const RecordedHeader = "Fleetwave-Recorded"
+
 // Refusal returns an error that tells the client that its order will never be carried out.
 func Refusal(code connect.Code, err error) *connect.Error {
 	refusal := connect.NewError(code, err)
