@@ -42,7 +42,7 @@ func TestContainers(t *testing.T) {
 		"an image of one file inherits its socket":                      testInheritedSocket,
 		"CI publishes an image for each commit":                         testPublishedImages,
 		"a container sees files that the host replaces":                 testReplacedFiles,
-		"every process of a container with data finishes saving":        testContainerSaves,
+		"every process of a container finishes saving":                  testContainerSaves,
 		"a hostile image gets nowhere":                                  testHostileImage,
 		"a container has limits, and outlives its supervisor":           testContainerLimits,
 	} {
@@ -337,6 +337,13 @@ func testContainerSaves(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 	// The image's command is a shell, which dies of the stop signal before its child has saved.
 	image := imagetest.Save(t, withScript(t, debian, "root", `
 		sh -c 'trap "trap \"echo interrupted\" TERM; sleep 1; echo saved; exit" TERM; echo running; while :; do sleep 0.05; done' &`))
+	plain := deployed{fleet: fleet, name: "saves-without-data"}
+	applyRun(t, fleet, plain.name, "{runtime: container}")
+	plain.runScript(t, image)
+	supervisortest.Eventually(t, "it runs", func() bool { return strings.Contains(plain.log(), "running\n") })
+	applyRun(t, fleet, plain.name, "{runtime: container, env: {SETTING: new}}")
+	supervisortest.Eventually(t, "a program without data finishes too", func() bool { return strings.Contains(plain.log(), "saved\n") })
+
 	for _, first := range []string{"all", "main"} {
 		service := deployed{fleet: fleet, name: "saves-" + first}
 		await := func(text string, times int) {
@@ -357,6 +364,35 @@ func testContainerSaves(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 			t.Errorf("it was to save at a switch and after a crash, and the log has:\n%s", log)
 		}
 	}
+
+	// The crash is seen while a helper is left, also by a supervisor that has adopted the container.
+	stubborn := imagetest.Save(t, withScript(t, debian, "root", `
+		sh -c 'trap "echo signalled; told=yes" TERM; echo running; while [ -z "$told" ] || [ -e $DATA/hold ]; do sleep 0.05; done' &`))
+	service := deployed{fleet: fleet, name: "crashes"}
+	await := func(text string, times int) {
+		supervisortest.Eventually(t, "the log has "+text, func() bool { return strings.Count(service.log(), text) == times })
+	}
+	hold := filepath.Join(fleet.Dir, "data", firstHost(fleet).Name, "volumes/crashes/db/hold")
+	defer os.Remove(hold)
+	applyRun(t, fleet, service.name, "{runtime: container, data: db, replace: stop-first}")
+	service.runScript(t, stubborn)
+	for round, crash := range []string{"ended with a status", "was killed by SIGKILL"} {
+		await("running\n", round+1)
+		await("started as process", round+1)
+		supervisor, _, _, program := service.processes()
+		if round == 0 {
+			_ = syscall.Kill(supervisor, syscall.SIGKILL)
+			await("under a new supervisor", 1)
+		}
+		if err := os.WriteFile(hold, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		_ = syscall.Kill(program, syscall.SIGKILL)
+		await(crash, 1)
+		await("signalled\n", round+1)
+		_ = os.Remove(hold)
+	}
+	await("running\n", 3)
 }
 
 func testContainerLimits(t *testing.T, fleet devtest.Fleet, debian v1.Image) {

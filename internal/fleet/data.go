@@ -43,9 +43,19 @@ func SharesDataUnasked(s *api.Service, run *api.Run) bool {
 }
 
 // MayKill reports whether a program may be killed once its drain is over. Otherwise its host waits for it to exit.
-func MayKill(run *api.Run) bool {
-	return !KeepsData(run) || run.DrainStated || Millis(run.DrainMs) != DefaultDrain
+func MayKill(p *api.Program) bool { return !KeepsData(p.GetRelease().GetRun()) || DrainFor(p).Stated }
+
+func statesDrain(run *api.Run) bool {
+	return run.GetDrainStated() || Millis(run.GetDrainMs()) != DefaultDrain
 }
+
+// DrainOf returns the drain that a release's settings give.
+func DrainOf(r *api.Release) *api.Drain {
+	return &api.Drain{Ms: r.GetRun().GetDrainMs(), Stated: statesDrain(r.GetRun()), SettingsRevision: uint64(r.GetSettingsRevision())}
+}
+
+// DrainFor returns the drain that a program has: that of newer settings, or else its own.
+func DrainFor(p *api.Program) *api.Drain { return cmp.Or(p.GetNewerDrain(), DrainOf(p.GetRelease())) }
 
 // dropIdleMarks clears the marks that make no difference, so that stating such a default changes no release.
 func dropIdleMarks(s *api.Service) {

@@ -39,7 +39,7 @@ func TestOnlyAStatedDrainKillsAProgramWithData(t *testing.T) {
 		false: {{Data: "db"}, {Data: "db", DrainMs: 30_000}, {Mounts: []string{"/a:rw"}}},
 	} {
 		for _, run := range runs {
-			if MayKill(filledIn(run, false).Run) != want {
+			if MayKill(&api.Program{Release: &api.Release{Run: filledIn(run, false).Run}}) != want {
 				t.Errorf("MayKill of {%v} is not %v", run, want)
 			}
 		}

@@ -52,8 +52,8 @@ const (
 
 	defaultLogBytes = 64 << 10
 	maxLogBytes     = 2 << 20
-	// stopTimeout bounds the wait for drains. deploy/systemd/fleetwave-programs.service allows a little more.
-	stopTimeout = 10 * time.Minute
+	// remindEvery is how often a long wait for a service's programs is logged.
+	remindEvery = time.Minute
 )
 
 // Config is what an agent needs.
@@ -94,7 +94,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer unlock()
-	if err := stopFormerPrograms(ctx, dir, config); err != nil {
+	if err := stopFormerPrograms(ctx, dir, config); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
 		log.Warn("the programs of this host's former data folder may still be running", "error", err)
 	}
 	if err := linkData(os.Getenv(dataLinkEnv), dir); err != nil {
@@ -216,7 +218,9 @@ func stopFormerPrograms(ctx context.Context, dir string, config Config) (err err
 				config.Progress() // A drain may take longer than a watchdog allows.
 			}
 		}()
-		err = StopPrograms(former)
+		if err = stopPrograms(ctx, former); ctx.Err() != nil {
+			return err // The next agent goes on waiting.
+		}
 	}
 	return errors.Join(err, linkData(link, dir))
 }
@@ -267,27 +271,34 @@ func hasAgentFiles(dataDir string) bool {
 }
 
 // StopPrograms drains and stops the programs that an agent has left running in a data folder, and their supervisors, and
-// frees the memory that held their builds. An agent that is started there afterwards starts them again.
-func StopPrograms(dataDir string) error {
+// frees the memory that held their builds. An agent that is started there afterwards starts them again. There is no time limit, since
+// a program that is saving cannot be told from one that hangs.
+func StopPrograms(dataDir string) error { return stopPrograms(context.Background(), dataDir) }
+
+func stopPrograms(ctx context.Context, dataDir string) error {
 	dir, err := filepath.Abs(dataDir)
 	if err != nil {
 		return err
 	}
+	// A folder that cannot be read keeps no program from being stopped, if its run folder shows it.
+	var unreadable error
 	used := hasAgentFiles(dir)
 	if used {
 		_, unlock, err := lockData(dir)
-		if err != nil {
+		if unreadable = err; errors.Is(err, unix.EWOULDBLOCK) {
 			return err
+		} else if err == nil {
+			defer unlock()
 		}
-		defer unlock()
 	}
 	memory := &diskMemory{dir: filepath.Join(dir, servicesDir), log: slog.New(slog.DiscardHandler)}
 	services, err := os.ReadDir(memory.dir)
 	if err != nil && used && !os.IsNotExist(err) {
-		return err
+		unreadable = err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
-	defer cancel()
+	if unreadable != nil {
+		services = nil
+	}
 	var group errgroup.Group
 	folders := supervisor.FoldersIn(memory.dir) // The data folder may have been emptied.
 	for _, service := range services {
@@ -296,12 +307,24 @@ func StopPrograms(dataDir string) error {
 	}
 	slices.Sort(folders)
 	for _, folder := range slices.Compact(folders) {
-		group.Go(func() error { return supervisor.Stop(ctx, folder) })
+		group.Go(func() error { return stopService(ctx, folder) })
 	}
-	if err := group.Wait(); err != nil || !used {
+	if err := cmp.Or(group.Wait(), unreadable); err != nil || !used {
 		return err
 	}
 	return releaseBuildMemory(dir)
+}
+
+func stopService(ctx context.Context, folder string) error {
+	ctx, stopped := context.WithCancel(ctx)
+	defer stopped()
+	go func() {
+		for wait.Sleep(ctx, remindEvery) {
+			slog.Warn("waiting for a program that may be saving; to end the wait, kill its processes",
+				"service", filepath.Base(folder), "processes", supervisor.Processes(folder))
+		}
+	}()
+	return supervisor.Stop(ctx, folder)
 }
 
 // hostAPI answers operators' questions about this host.

@@ -4,7 +4,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -31,4 +33,54 @@ func TestAHostStopsNothingForAReleaseWhoseDataIsMissing(t *testing.T) {
 	}
 	check(os.Rename(dir+".away", dir))
 	r.await(api.Fact_KIND_HEALTHY, v2.Id)
+}
+
+// publishSaver makes a release whose program answers its signal by writing "saving" in a folder, and exits once that has a file "go".
+func (r *rig) publishSaver(name, dir string, drain time.Duration, revision uint32) *api.Release {
+	release := r.publish(name)
+	release.Run.Data, release.Run.Replace, release.Run.DrainMs = dir, api.Run_REPLACE_STOP_FIRST, drain.Milliseconds()
+	release.Run.Command = []string{"sh", "-c", `trap ': >$DATA/saving' TERM; sh run & until [ -e $DATA/go ]; do sleep 0.02; done; wait`}
+	release.Id, release.SettingsRevision = fleet.ReleaseID(release.Build, release.Run), revision
+	r.Cleanup(func() { _ = os.WriteFile(dir+"/go", nil, 0o600) })
+	return release
+}
+
+func (r *rig) awaitSaving(dir string) {
+	supervisortest.Eventually(r, "the program saves", func() bool {
+		_, err := os.Stat(dir + "/saving")
+		return err == nil
+	})
+}
+
+func TestANewDrainCountsInTheRolloutThatBringsIt(t *testing.T) {
+	r, dir := newRig(t), t.TempDir()
+	v1, v2 := r.publishSaver("v1", dir, time.Hour, 1), r.publishSaver("v2", dir, time.Second, 2)
+	r.assign(v1, nil)
+	r.await(api.Fact_KIND_HEALTHY, v1.Id)
+	r.assign(v1, v2)
+	r.await(api.Fact_KIND_HEALTHY, v2.Id)
+}
+
+func TestEachAgentWaitsForTheFormerFoldersProgramToSave(t *testing.T) {
+	r, dir := newRig(t), t.TempDir()
+	v1 := r.publishSaver("v1", dir, fleet.DefaultDrain, 1)
+	r.assign(v1, nil)
+	r.await(api.Fact_KIND_HEALTHY, v1.Id)
+	program := r.programPID()
+	r.stopAgent(syscall.SIGTERM)
+	r.data = t.TempDir()
+	r.startAgent()
+	r.awaitSaving(dir)
+
+	// Only the agent's own end interrupts its wait.
+	agent := r.seen.Note(r.agent.Process.Pid)
+	check(r.agent.Process.Signal(syscall.SIGTERM))
+	supervisortest.Eventually(t, "the agent exits", func() bool { return !r.seen.Alive(agent) })
+	<-r.exited
+	r.startAgent()
+	check(os.WriteFile(dir+"/go", nil, 0o600))
+	r.relay.await(t, "a report", func() bool { return r.relay.report != nil })
+	if r.seen.Alive(program) {
+		t.Error("the agent went on while the program was saving")
+	}
 }

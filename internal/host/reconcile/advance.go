@@ -11,6 +11,7 @@ import (
 // program, wait until it is ready, and switch to it. The supervisor then drains the old program by itself.
 func (m *Machine) advance() {
 	m.choose()
+	m.passOnDrain()
 	m.stopUnwanted()
 	m.killOverdue()
 	if m.want == nil {

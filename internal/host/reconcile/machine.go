@@ -90,8 +90,9 @@ type Machine struct {
 	*failures
 	*permits
 	*prover
-	turn    turn
-	folders folderSearch
+	turn       turn
+	folders    folderSearch
+	sentDrains map[uint64]sentDrain // by program
 
 	// The choice of the last step.
 	want          *api.Release // what the host should be running; nil for nothing

@@ -11,13 +11,42 @@ import (
 
 // A program with data is killed only after a drain that its service's file states. Otherwise it becomes overdue, and the host waits for it.
 
-// killOverdue ends that wait if the file has since come to state a drain, and that has passed.
+// A sentDrain is an order that is not to be repeated, even if a supervisor of an earlier version has ignored it.
+type sentDrain struct {
+	ms, adoptedNs int64
+	stated        bool
+}
+
+// passOnDrain gives older programs the drain of the assigned release, so that a new drain counts in the rollout that brings it.
+func (m *Machine) passOnDrain() {
+	sent := map[uint64]sentDrain{}
+	for _, p := range m.supervisor.Programs {
+		has, wanted := fleet.DrainFor(p), fleet.DrainOf(p.Release)
+		if p.Phase == api.Program_PHASE_DRAINING {
+			wanted = has // An abort takes no time from a program that is saving.
+		}
+		if newer := fleet.DrainOf(m.assigned.Release); newer.SettingsRevision > wanted.SettingsRevision {
+			wanted = newer
+		}
+		if m.goal.Service == fleet.AgentService || wanted.Ms == has.Ms && wanted.Stated == has.Stated {
+			continue
+		}
+		if sent[p.Id] = (sentDrain{wanted.Ms, p.AdoptedNs, wanted.Stated}); sent[p.Id] != m.sentDrains[p.Id] {
+			m.order(fmt.Sprintf("give %s a drain of %v: the assigned settings have that", name(p.Release), fleet.Millis(wanted.Ms)),
+				&api.SupervisorOrder{Order: &api.SupervisorOrder_SetDrain{SetDrain: &api.SetDrain{Program: p.Id, Drain: wanted}}})
+		}
+	}
+	m.sentDrains = sent
+}
+
+// killOverdue ends the wait if the file has since come to state a drain, and that has passed. It is needed during an upgrade: a supervisor
+// that ignores passOnDrain cannot be replaced while it waits.
 func (m *Machine) killOverdue() {
 	newer, p := m.assigned.Release, m.program((*api.Program).GetOverdue)
 	if p == nil || newer.GetSettingsRevision() <= p.Release.GetSettingsRevision() {
 		return
 	}
-	statesDrain := fleet.KeepsData(newer.Run) && fleet.MayKill(newer.Run)
+	statesDrain := fleet.KeepsData(newer.Run) && fleet.DrainOf(newer).Stated
 	if statesDrain && m.reached(time.Duration(p.DrainBeganNs)+fleet.Millis(newer.Run.DrainMs)) {
 		m.order("kill "+name(p.Release)+": it has outlasted the drain that newer settings state", &api.SupervisorOrder{
 			Order: &api.SupervisorOrder_Kill{Kill: p.Id},

@@ -32,7 +32,7 @@ func (m *Machine) makeWay(old *api.Program, next *api.Release, permitEnds time.D
 	}
 	m.permits.discard()
 	m.folders = folderSearch{}
-	mayTake := fleet.Millis(old.Release.GetRun().GetDrainMs()) + m.verifyTakes + m.startTimeout(next)
+	mayTake := fleet.Millis(max(fleet.DrainFor(old).Ms, m.sentDrains[old.Id].ms)) + m.verifyTakes + m.startTimeout(next)
 	m.order("stop "+name(old.Release)+": "+name(next)+" is to start, and "+why, &api.SupervisorOrder{
 		Order:   &api.SupervisorOrder_Stop{Stop: old.Id},
 		MakeWay: &api.MakeWay{ByNs: int64(permitEnds), HoldClientsMs: mayTake.Milliseconds()},

@@ -168,6 +168,9 @@ func (s *supervisor) adoptStopping(r *programRecord) error {
 	_ = p.process.resume(p.template, s.log) // It is being stopped in any case.
 	p.status.Phase, p.status.Healthy = api.Program_PHASE_DRAINING, false
 	p.retire()
+	if p.run.GetReplace() == api.Run_REPLACE_STOP_FIRST {
+		p.hurryClients(shortPatience)
+	}
 	s.programs = append(s.programs, p)
 	go func() {
 		defer s.end(p)
@@ -221,6 +224,9 @@ func (s *supervisor) adoptProcess(r *programRecord) (_ *program, err error) {
 	}
 	p.process = &process{pid: r.Container.PID, outputName: r.Output, output: tail.Buffer{MaxBytes: tailBytes}, err: errUnknownEnding}
 	p.process.container, p.process.limiter, p.process.exited, err = contain.Adopt(s.containers, r.Container)
+	if err == nil && p.inContainer() {
+		p.process.exited = untilCommandExits(p.process.exited, r.Container, p.run)
+	}
 	return p, err
 }
 
@@ -290,27 +296,31 @@ func (r *programRecord) run() *api.Run {
 }
 
 // drain stops a program that has no supervisor, and reports whether it has exited. It is otherwise to be killed, unless the context has ended.
-func (r *programRecord) drain(ctx context.Context) (exited bool) {
+// It calls save with the program's status after each signal.
+func (r *programRecord) drain(ctx context.Context, save func(*api.Program)) (exited bool) {
 	run, container, status := r.run(), r.Container.Container(), new(api.Program)
 	_ = proto.Unmarshal(r.Status, status)
-	if !r.Container.Alive() && !fleet.KeepsData(run) {
+	if !status.Signalled && !commandRuns(r.Container, run) && !fleet.KeepsData(run) {
 		return true
 	}
-	othersWait := run.GetSignalMainFirst() && r.Container.Alive()
-	if !status.Signalled && othersWait {
+	mainFirst := run.GetSignalMainFirst() && commandRuns(r.Container, run)
+	if !status.Signalled && mainFirst {
 		signalMain(r.Container.PID, run, r.StopSignal)
 	} else if !status.Signalled {
 		contain.Signal(container, r.StopSignal)
 	}
-	if fleet.MayKill(run) {
+	status.Signalled, status.OthersAwaitSignal = true, status.OthersAwaitSignal || mainFirst
+	save(status)
+	if fleet.MayKill(status) {
 		var cancel context.CancelFunc
-		ctx, cancel = withRunningTimeout(ctx, fleet.Millis(r.DrainMs))
+		ctx, cancel = withRunningTimeout(ctx, fleet.Millis(fleet.DrainFor(status).Ms))
 		defer cancel()
 	}
 	for !contain.IsEmpty(container) {
-		if othersWait && !r.Container.Alive() {
-			othersWait = false
+		if status.OthersAwaitSignal && !commandRuns(r.Container, run) {
 			contain.Signal(container, r.StopSignal)
+			status.OthersAwaitSignal = false
+			save(status)
 		}
 		if !wait.Sleep(ctx, emptyPoll) {
 			return false

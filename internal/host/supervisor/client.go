@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -182,12 +183,19 @@ func standInFor(whyLeft error) []*api.Program {
 // first, and nothing may then be killed.
 func stopLeftPrograms(ctx context.Context, dir string, left *record, spared []*contain.Description) error {
 	var draining sync.WaitGroup
+	var saving sync.Mutex
 	for _, p := range append(slices.Clone(left.Stopping), left.Serving) {
 		if p == nil || slices.Contains(spared, p.Container) {
 			continue
 		}
+		save := func(status *api.Program) {
+			saving.Lock()
+			defer saving.Unlock()
+			p.Status, _ = proto.Marshal(status)
+			_ = left.write(runDirOf(dir))
+		}
 		draining.Go(func() {
-			if !p.drain(ctx) && ctx.Err() == nil {
+			if !p.drain(ctx, save) && ctx.Err() == nil {
 				writeKill(dir)
 			}
 		})

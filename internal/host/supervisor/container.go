@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"cmp"
+	"context"
 	"debug/elf"
 	"encoding/json"
 	"errors"
@@ -15,13 +16,16 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/image"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/oci"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 // A program in an OCI container is started by the same starter as any other, so its permit holds just as exactly. This
@@ -179,7 +183,8 @@ func (s spec) execRunc() error {
 }
 
 // initMain is a container's first process. It runs the program through the starter, and tells the supervisor how that
-// ended. When it exits, the kernel kills the rest of the container.
+// ended. The kernel kills the rest of the container when it exits, so it stays until they have. It signals none of them:
+// the supervisor treats them as it does outside a container.
 func initMain() int {
 	// The container dies with runc, which the supervisor kills. The program cannot trace this process to undo that.
 	runtime.LockOSThread()
@@ -196,18 +201,46 @@ func initMain() int {
 		fmt.Fprintln(os.Stderr, "fleetwave supervisor: only a supervisor can start a container:", err)
 		return 1
 	}
-	if s.Leftovers != nil {
-		stopped := make(chan os.Signal, 1)
-		signal.Notify(stopped, s.Leftovers.StopSignal)
-		defer s.Leftovers.await(stopped)
-	}
 	send := json.NewEncoder(control).Encode
 	_ = send(starterStatus{Executing: true})
+	ending := starterStatus{Ended: true}
 	if err := s.runUnderInit(func() { _ = send(starterStatus{Started: true}) }); err != nil {
-		_ = send(starterStatus{Why: err.Error(), HostFault: errors.As(err, new(hostError))})
-		return 1
+		ending.Why, ending.HostFault = err.Error(), errors.As(err, new(hostError))
+	}
+	_ = send(ending)
+	control.Close() // See commandRuns.
+	const everyOtherProcess = -1
+	for unix.Kill(everyOtherProcess, 0) != unix.ESRCH {
+		time.Sleep(emptyPoll)
 	}
 	return 0
+}
+
+// commandRuns reports whether a program's command has yet to exit. It needs no connection to a container's init, which may be another
+// supervisor's: the init closes its own end at that moment.
+func commandRuns(d *contain.Description, run *api.Run) bool {
+	if run.GetRuntime() == api.Run_RUNTIME_CONTAINER {
+		if init := contain.EldestChild(d.PID); init != 0 {
+			if _, err := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", init, controlFD)); os.IsNotExist(err) {
+				return false
+			}
+		}
+	}
+	return d.Alive()
+}
+
+// commandPoll is how often commandRuns is asked about an adopted container.
+const commandPoll = 100 * time.Millisecond
+
+// untilCommandExits takes a context that ends with a container, and returns one that ends with its command.
+func untilCommandExits(container context.Context, d *contain.Description, run *api.Run) context.Context {
+	ctx, cancel := context.WithCancel(container)
+	go func() {
+		defer cancel()
+		for commandRuns(d, run) && wait.Sleep(ctx, commandPoll) {
+		}
+	}()
+	return ctx
 }
 
 func (s spec) runUnderInit(started func()) error {

@@ -29,71 +29,129 @@ const (
 // hurriedExit is how long a program without data has to exit, once later ones have taken its place among those that may be draining.
 const hurriedExit = 5 * time.Second
 
-// drain lets a program finish its work. It first waits for the program's clients to leave, for up to half of the time, because an
-// unmodified program may drop them when it is signalled. The program gets the rest of the time to exit. That is measured from the
-// signal, so that a slow first half on a starved host cannot use it up. If drain returns and there are processes left, they are to be killed.
+// Clients put off a program's signal for half of its drain, but no longer than this.
+const (
+	// shortPatience is for a program that keeps something, if nothing can serve until it has exited.
+	shortPatience = fleet.DefaultDrain / 2
+	// shutdownPatience is for any other, when the host is being drained.
+	shutdownPatience = 5 * time.Minute
+)
+
+// drain lets a program finish its work. It first waits for the program's clients to leave, because an unmodified program may drop them
+// when it is signalled. The program then has the whole of its drain to exit. One that keeps something may not begin to save while it has
+// a client, so its last clients are cut off, and its time counts from then. If drain returns and there are processes left, they are to be killed.
 func (s *supervisor) drain(p *program) {
 	if p.process.started.Err() == nil {
 		return // It is still the starter.
 	}
-	var signalled bool // by an earlier supervisor
-	s.update(func() {
-		signalled = p.status.Signalled
-		p.status.DrainBeganNs = cmp.Or(p.status.DrainBeganNs, int64(s.now()))
-	})
-	limit := p.drainLimit()
+	s.mu.Lock()
+	limit := fleet.Millis(fleet.DrainFor(p.status).Ms)
+	s.mu.Unlock()
 	began := time.Now()
 	if p.member != nil {
 		p.awaitArrivals(min(limit/4, maxArrivalWait))
 	}
 	if p.backend != nil {
-		p.awaitClients(limit/2-min(time.Since(began), limit/4), p.wantsSteering())
+		p.awaitClients(p.patience, limit/2-min(time.Since(began), limit/4), p.wantsSteering())
 		p.backend.CloseIdleConnections()
 	}
-
-	ctx, cancel := withRunningTimeout(p.grace, limit-min(time.Since(began), limit/2))
+	signalling, cancel := withRunningTimeout(p.grace, limit)
 	defer cancel()
-	s.signalToStop(ctx, p, signalled)
-	if p.process.awaitGone(ctx) {
-		return
+	s.signalToStop(signalling, p)
+	if p.isStateful() {
+		p.cutOffClients(limit / 2)
 	}
-	if !fleet.MayKill(p.run) {
-		s.logf(p, "has not exited after %v, and is waited for: it has data, and run.drain is not stated", limit)
-		s.update(func() { p.status.Overdue = true })
-		p.process.awaitGone(p.grace)
-	} else if p.inherits() {
-		p.awaitClients(maxIdleWait, p.member != nil)
+
+	limit = s.awaitExit(p)
+	if p.inherits() && p.backend != nil {
+		p.awaitClients(p.patience, maxIdleWait, p.member != nil)
 	}
 	if !contain.IsEmpty(p.process.container) {
 		s.noteKill(p, cmp.Or(context.Cause(p.grace), fmt.Errorf("it had not exited by the end of run.drain, which is %v", limit)))
 	}
 }
 
+// awaitExit returns when a program is gone, or may be killed. Its drain may change meanwhile, and the last one is returned.
+func (s *supervisor) awaitExit(p *program) (limit time.Duration) {
+	for waited := time.Duration(0); ; {
+		unchanged, change := context.WithCancel(p.grace)
+		defer change()
+		var overdue bool
+		s.update(func() {
+			limit = fleet.Millis(fleet.DrainFor(p.status).Ms)
+			overdue = waited >= limit && !fleet.MayKill(p.status)
+			p.drainChanged, p.status.Overdue = change, overdue
+			p.status.DrainBeganNs = cmp.Or(p.status.DrainBeganNs, int64(s.now()))
+		})
+		ctx, began := unchanged, time.Now()
+		switch {
+		case overdue:
+			s.logf(p, "has not exited after %v, and is waited for: it has data, and run.drain is not stated", limit)
+		case waited >= limit:
+			return limit
+		default:
+			ctx, _ = withRunningTimeout(unchanged, limit-waited)
+		}
+		if p.process.awaitGone(ctx) || p.grace.Err() != nil {
+			return limit
+		}
+		waited += time.Since(began)
+	}
+}
+
+// setDrain takes effect even if the program is draining already. The caller holds mu.
+func (s *supervisor) setDrain(p *program, drain *api.Drain) {
+	p.status.NewerDrain = drain
+	s.save()
+	if p.drainChanged != nil {
+		p.drainChanged()
+	}
+}
+
+// hurryClients has a program signalled within a limit, whatever its clients do. They then have as long again.
+func (p *program) hurryClients(limit time.Duration) {
+	go func() {
+		for _, end := range []context.CancelFunc{p.endPatience, p.endLastClients} {
+			ctx, cancel := withRunningTimeout(p.grace, limit)
+			<-ctx.Done()
+			cancel()
+			end()
+		}
+	}()
+}
+
 // signalToStop sends the stop signal to all of the program's processes or, with stop_signal_to: main, to the command's own. The others then get
 // it when that one has exited. No signal is repeated, since many programs take a second one as an order to exit without saving.
-func (s *supervisor) signalToStop(ctx context.Context, p *program, alreadySent bool) {
-	if p.run.GetSignalMainFirst() && p.process.exited.Err() == nil {
-		if !alreadySent {
-			signalMain(p.process.pid, p.run, p.stopSignal())
-		}
+func (s *supervisor) signalToStop(ctx context.Context, p *program) {
+	mainFirst := p.run.GetSignalMainFirst() && p.process.exited.Err() == nil && commandRuns(contain.Describe(p.process.container), p.run)
+	s.mu.Lock()
+	sent, othersWait := p.status.Signalled, p.status.OthersAwaitSignal || mainFirst
+	s.mu.Unlock()
+	note := func(othersWait bool) {
+		s.update(func() {
+			p.status.Signalled, p.status.OthersAwaitSignal = true, othersWait
+			if fleet.KeepsData(p.run) {
+				s.save()
+			}
+		})
+	}
+	if !sent && mainFirst {
+		signalMain(p.process.pid, p.run, p.stopSignal())
+	} else if !sent {
+		p.process.signal(ctx, p.stopSignal())
+	}
+	if note(othersWait); othersWait {
 		go func() {
 			if wait.For(p.grace, p.process.exited.Done()) {
 				p.process.signal(p.grace, p.stopSignal())
+				note(false)
 			}
 		}()
-	} else if !alreadySent {
-		p.process.signal(ctx, p.stopSignal())
 	}
-	s.update(func() {
-		p.status.Signalled = true
-		if fleet.KeepsData(p.run) {
-			s.save()
-		}
-	})
 }
 
-// signalMain signals only the process that runs a program's command, given the program's first one. A container's init is told too, which
-// passes nothing on while the command runs.
+// signalMain signals only the process that runs a program's command, given the program's first one. A container's init is told too: that of
+// an earlier version then leaves the others their time.
 func signalMain(first int, run *api.Run, signal syscall.Signal) {
 	if run.GetRuntime() != api.Run_RUNTIME_CONTAINER {
 		_ = syscall.Kill(first, signal)
@@ -140,21 +198,6 @@ func (s *supervisor) roomToStart(run *api.Run) error {
 }
 
 func (p *program) drainLimit() time.Duration { return fleet.Millis(p.run.GetDrainMs()) }
-
-// awaitClients returns when the program has no more clients, the program is gone, or the limit is up. Those that did not come through
-// the router count only if direct is set.
-func (p *program) awaitClients(limit time.Duration, direct bool) {
-	ctx, cancel := withRunningTimeout(p.patience, limit)
-	defer cancel()
-	go func() {
-		p.backend.AwaitClients()
-		if direct {
-			p.awaitSteeredClients(ctx)
-		}
-		cancel()
-	}()
-	p.process.awaitGone(ctx)
-}
 
 func stopSignal(name string) syscall.Signal {
 	name = strings.TrimPrefix(strings.ToUpper(name), "SIG")

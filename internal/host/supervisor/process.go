@@ -45,7 +45,7 @@ type process struct {
 	outputName string // what its output's pipe is called in /proc/PID/fd
 
 	started context.Context // done once the starter has become the command
-	exited  context.Context // done once the first process has exited
+	exited  context.Context // done once the command's own process has exited
 	err     error           // why it exited; nil for status 0
 }
 
@@ -144,7 +144,7 @@ func awaitExit(child *os.Process, control *os.File, s spec, started func()) erro
 	_ = send(s)
 	var last starterStatus
 	executing := false
-	for in := json.NewDecoder(control); in.Decode(&last) == nil; {
+	for in := json.NewDecoder(control); !last.Ended && in.Decode(&last) == nil; {
 		switch {
 		case last.Entering && s.Container != nil:
 			_ = send(s.inside())
@@ -166,16 +166,18 @@ func awaitExit(child *os.Process, control *os.File, s spec, started func()) erro
 		started()
 	}
 
+	if last.Ended {
+		go child.Wait()
+		return last.failure()
+	}
 	state, err := child.Wait()
 	if err != nil {
 		return hostError{err}
 	}
 	status := state.Sys().(syscall.WaitStatus)
 	switch {
-	case last.HostFault:
-		return hostError{errors.New(last.Why)}
-	case last.Why != "":
-		return errors.New(last.Why)
+	case last.failure() != nil:
+		return last.failure()
 	case late && status.Signal() == syscall.SIGKILL:
 		return errPermitEnded
 	case !executing:

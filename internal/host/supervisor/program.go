@@ -35,13 +35,15 @@ type program struct {
 	resolved    map[string]string // what the listen addresses with a host's name stand for
 	meter       *proxy.Meter      // nil unless it is behind the http front
 
-	wanted      context.Context // ends when the program is told to stop
-	retire      context.CancelFunc
-	grace       context.Context // ends if the program is to be killed before its drain would have ended
-	endGrace    context.CancelCauseFunc
-	patience    context.Context // ends if its clients are no longer to be waited for
-	endPatience context.CancelFunc
-	permits     chan time.Duration // the end of a further permit, for a starter that waits for one
+	wanted         context.Context // ends when the program is told to stop
+	retire         context.CancelFunc
+	grace          context.Context // ends if the program is to be killed before its drain would have ended
+	endGrace       context.CancelCauseFunc
+	patience       context.Context // ends if its clients are no longer to be waited for
+	endPatience    context.CancelFunc
+	lastClients    context.Context // ends if those that stay after its signal are not either
+	endLastClients context.CancelFunc
+	permits        chan time.Duration // the end of a further permit, for a starter that waits for one
 
 	// These are set by launch, before the program is ready, and do not change afterwards.
 	process    *process
@@ -58,6 +60,7 @@ type program struct {
 	// Guarded by supervisor.mu.
 	listener           *openSocket // nil unless the kernel can steer to it
 	status             *api.Program
+	drainChanged       func() // wakes awaitExit; may be nil
 	failures           uint32 // how many checks in a row have failed
 	passedAt           time.Duration
 	checkTook          time.Duration // how long the last check that did not fail took
@@ -80,6 +83,7 @@ func newProgram(order *api.StartProgram, now time.Duration) *program {
 	p.wanted, p.retire = context.WithCancel(context.Background())
 	p.grace, p.endGrace = context.WithCancelCause(context.Background())
 	p.patience, p.endPatience = context.WithCancel(p.grace)
+	p.lastClients, p.endLastClients = context.WithCancel(p.grace)
 	return p
 }
 
@@ -122,7 +126,8 @@ func (s *supervisor) follow(p *program, awaitReady func(context.Context) error) 
 	case p.process.exited.Err() != nil:
 		s.fail(p, api.Program_FAULT_CRASHED, p.exitError())
 		if fleet.KeepsData(p.run) && !contain.IsEmpty(p.process.container) {
-			p.endPatience() // Its other processes may have work to save, but no client is waited for.
+			p.endPatience() // Its other processes may have work to save, but no client puts off their signal.
+			p.hurryClients(shortPatience)
 			s.drain(p)
 		}
 	default:
@@ -203,9 +208,6 @@ func (s *supervisor) launch(p *program) (err error) {
 
 	command := p.template.command(p.commandLine())
 	command.Limits = limitsOf(p.run)
-	if p.inContainer() && fleet.KeepsData(p.run) {
-		command.Leftovers = &leftovers{StopSignal: p.stopSignal(), MainFirst: p.run.GetSignalMainFirst(), Drain: p.drainLimit()}
-	}
 	command.PermitEnds = time.Duration(p.order.GetByNs())
 	command.renewPermit = func() time.Duration { return s.awaitPermit(p.wanted, p) }
 	if p.process, err = startProcess(s.containers, command, socket, s.log); err != nil {
@@ -241,7 +243,7 @@ func (s *supervisor) fail(p *program, fault api.Program_Fault, cause error) {
 var errDaemon = errors.New("exited with status 0 and left processes in the background: make it stay in the foreground")
 
 func (p *program) exitError() error {
-	if p.process.err == nil && len(p.process.container.Processes()) > 0 {
+	if p.process.err == nil && !p.inContainer() && len(p.process.container.Processes()) > 0 {
 		return errDaemon
 	}
 	return p.process.exitError()

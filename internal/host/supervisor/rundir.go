@@ -52,6 +52,17 @@ func FoldersIn(parent string) (dirs []string) {
 	return dirs
 }
 
+// Processes returns those of the recorded programs of a service's folder.
+func Processes(dir string) (pids []int) {
+	r := readRecord(runDirOf(dir))
+	for _, p := range append(r.Stopping, r.Serving) {
+		if p != nil {
+			pids = append(pids, p.Container.Container().Processes()...)
+		}
+	}
+	return pids
+}
+
 // A record is what a supervisor leaves for its successor, in case it is killed.
 type record struct {
 	Dir     string // the service's folder

@@ -44,7 +44,6 @@ type spec struct {
 	Limits     contain.Limits
 	Container  *containerSpec // set if the starter is to run runc
 	Inside     bool           // the starter is in a container already
-	Leftovers  *leftovers     // set if the container is to outlast its command
 	Inherits   bool
 	PermitEnds time.Duration     // on the boot clock; zero for a health command, which needs no permit
 	SecretsDir string            // the folder with the program's secret files, if it has any
@@ -60,9 +59,20 @@ type starterStatus struct {
 	NeedsPermit bool // it waits to be sent what renewPermit returns
 	Executing   bool
 	Started     bool // from a container's init: exec has succeeded
+	Ended       bool // from a container's init: the command has exited, though other processes may be left
 	Entering    bool // it is about to become runc, and the container needs a spec of its own
 	Why         string
 	HostFault   bool
+}
+
+func (s starterStatus) failure() error {
+	switch {
+	case s.HostFault:
+		return hostError{errors.New(s.Why)}
+	case s.Why != "":
+		return errors.New(s.Why)
+	}
+	return nil
 }
 
 // A hostError is a failure that the host caused, and that does not count against the build.

@@ -110,6 +110,10 @@ func (s *supervisor) execute(order *api.SupervisorOrder) {
 			p.status.Overdue = false
 			p.endGrace(errors.New("it had not exited by the end of the run.drain that later settings state"))
 		}
+	case *api.SupervisorOrder_SetDrain:
+		if p := s.find(o.SetDrain.GetProgram()); p != nil {
+			s.setDrain(p, o.SetDrain.Drain)
+		}
 	case *api.SupervisorOrder_HandOver:
 		go s.handOver(s.agent, o.HandOver)
 	case *api.SupervisorOrder_Exit:
@@ -389,16 +393,22 @@ func (s *supervisor) stop(p *program) {
 	default:
 		s.takeOutOfService(p, api.Program_PHASE_DRAINING)
 		p.retire()
+		if p.run.GetReplace() == api.Run_REPLACE_STOP_FIRST {
+			p.hurryClients(shortPatience)
+		}
 		s.boundDraining(s.programs[len(s.programs)-1].run)
 	}
 }
 
 // makeWay stops a program so that its stop-first successor can start, unless the successor's permit has ended. Clients
-// are held for as long as the order says.
+// are held while the present ones leave, and then for as long as the order says.
 func (s *supervisor) makeWay(p *program, order *api.MakeWay) {
 	if now := s.now(); now < time.Duration(order.ByNs) {
-		s.router.HoldUntil(now + fleet.Millis(order.HoldClientsMs))
+		s.router.HoldUntil(now + min(p.drainLimit(), 2*shortPatience) + fleet.Millis(order.HoldClientsMs))
 		s.stop(p)
+		for _, awaited := range s.drainingPrograms() {
+			awaited.hurryClients(shortPatience)
+		}
 	}
 }
 
@@ -448,6 +458,11 @@ func (s *supervisor) shutDown() {
 	}
 	for _, p := range slices.Clone(s.programs) {
 		s.stop(p)
+		if p.isStateful() {
+			p.hurryClients(shortPatience)
+		} else {
+			p.hurryClients(shutdownPatience)
+		}
 	}
 	s.router.End()
 	s.save()

@@ -1,0 +1,129 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+)
+
+// savesUntilTold says each time that it is signalled, and exits once its folder has a file "go".
+var savesUntilTold = []string{"sh", "-c", `trap 'echo signalled >>../signals' TERM; touch ../signals; until [ -e go ]; do sleep 0.01; done; echo saved`}
+
+// newDataRig has programs that count as having data.
+func newDataRig(t *testing.T, front api.Run_Front) *rig {
+	r := newRig(t, front)
+	r.run.Mounts, r.run.Replace = []string{"/srv:rw"}, api.Run_REPLACE_STOP_FIRST
+	return r
+}
+
+func (r *rig) awaitSignals(count int) {
+	r.Helper()
+	supervisortest.Eventually(r, "the program has had its signals", func() bool {
+		text, err := os.ReadFile(r.build + "/../signals")
+		return err == nil && strings.Count(string(text), "signalled") == count
+	})
+}
+
+func (r *rig) setDrain(id uint64, drain *api.Drain) {
+	r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_SetDrain{SetDrain: &api.SetDrain{Program: id, Drain: drain}}})
+}
+
+func TestANewerDrainDecidesWhetherAProgramIsKilled(t *testing.T) {
+	r := newDataRig(t, api.Run_FRONT_NONE)
+	r.run.DrainMs = 10
+	p := r.serve(savesUntilTold)
+	r.awaitSignals(0)
+	r.setDrain(p.Id, &api.Drain{Ms: 100})
+	r.stop(p.Id)
+	supervisortest.Eventually(r, "it is waited for", func() bool { return r.program(p.Id).GetOverdue() })
+	r.setDrain(p.Id, &api.Drain{Ms: time.Hour.Milliseconds(), Stated: true})
+	supervisortest.Eventually(r, "it has time again", func() bool { return r.program(p.Id) != nil && !r.program(p.Id).GetOverdue() })
+	r.setDrain(p.Id, &api.Drain{Ms: 100, Stated: true})
+	r.await(p.Id, forgotten)
+}
+
+func TestAClientThatStaysIsCutOffBeforeTheTimeToSaveBegins(t *testing.T) {
+	r := newDataRig(t, api.Run_FRONT_TCP)
+	p := r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM))
+	r.setDrain(p.Id, &api.Drain{Ms: 400})
+	client := mustDial(r)
+	r.ask(client, "/")
+	stopped := clock.Boot()
+	r.stop(p.Id)
+	_ = client.SetDeadline(time.Now().Add(supervisortest.Patience))
+	if _, err := io.ReadAll(client); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the client's connection ended with %v", err)
+	}
+	supervisortest.Eventually(r, "it is waited for", func() bool { return r.program(p.Id).GetOverdue() })
+	if after := time.Duration(r.program(p.Id).DrainBeganNs) - stopped; after < 390*time.Millisecond {
+		t.Errorf("its time began after %v, while it had a client", after)
+	}
+}
+
+func TestAnIdleClientPutsOffTheSignalOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	for _, occasion := range []string{"switch", "shutdown"} {
+		t.Run(occasion, func(t *testing.T) {
+			r := newDataRig(t, api.Run_FRONT_TCP)
+			if r.run.DrainMs = time.Hour.Milliseconds(); occasion == "shutdown" {
+				r.run.Replace = api.Run_REPLACE_START_FIRST
+			}
+			p := r.serve(supervisortest.Command("v1", supervisortest.DiesOnSIGTERM))
+			client := mustDial(r)
+			defer client.Close()
+			if r.ask(client, "/"); occasion == "shutdown" {
+				_ = syscall.Kill(r.supervisorPID(), syscall.SIGTERM)
+			} else {
+				r.stop(p.Id)
+			}
+			r.awaitDeath(int(p.Pid))
+		})
+	}
+}
+
+func TestARepeatedStopWithoutASupervisorSignalsOnce(t *testing.T) {
+	r := newDataRig(t, api.Run_FRONT_NONE)
+	p := r.serve(savesUntilTold)
+	r.awaitSignals(0)
+	r.disconnect()
+	r.killSupervisor()
+	supervisortest.Eventually(r, "its locks are free", func() bool {
+		_, err := dial(r.dir)
+		return errors.Is(err, errNoSupervisor)
+	})
+	interrupted, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 2 {
+		if Stop(interrupted, r.dir) == nil {
+			t.Fatal("the program is said to have stopped")
+		}
+		r.awaitSignals(1)
+	}
+	r.touch("go")
+	r.awaitDeath(int(p.Pid))
+	r.awaitSignals(1)
+}
+
+func TestHelpersAreSignalledIfTheMainProcessExitsBetweenSupervisors(t *testing.T) {
+	r := newDataRig(t, api.Run_FRONT_NONE)
+	r.run.SignalMainFirst = true
+	p := r.serve([]string{"sh", "-c", "sleep 600 & " + savesUntilTold[2]})
+	r.awaitSignals(0)
+	r.stop(p.Id)
+	supervisortest.Eventually(r, "the signal is recorded", func() bool { return r.program(p.Id).GetSignalled() })
+	r.disconnect()
+	r.killSupervisor()
+	r.touch("go")
+	r.awaitDeath(int(p.Pid))
+	r.connect()
+	r.await(p.Id, forgotten)
+}
