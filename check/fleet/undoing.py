@@ -237,7 +237,7 @@ def secrets_across_a_rollback(f: Fleet) -> None:
         with f.span("secret", value=password):
             f.power_off("h1")
             with f.cut("h2"), leader_falls(f):
-                insist(f, "D50", "rollback", "app")
+                insist(f, "D50", "rollback", "app", "--rollout", rollout["id"])
             f.start("h1")
             f.due("P5", "v1", promised(10), "a rollback past a change of a secret")
             all_have(password)

@@ -197,7 +197,8 @@ func TestAnApprovalOfACommitLetsInNoOtherRelease(t *testing.T) {
 	if r.Do(approve("newest")).Err == nil {
 		t.Error("a second approval of a build that was through approved new settings")
 	}
-	r.Must(approveCommit(""))
+	refused("", "just after an approval")
+	r.Must(&api.Command{By: "ann", Kind: &api.Command_Approve{Approve: &api.ApproveRequest{Rollout: r.Svc().StableIn(1).Rollout}}})
 }
 
 func TestAGateHoldsAReleaseWithACommitThatWasTakenBack(t *testing.T) {

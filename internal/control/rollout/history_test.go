@@ -283,7 +283,7 @@ func (h *history) act() {
 	})
 	add(4, func() { h.setPassword(oneOf(h, "ok", "ok", "ok", "bad", "badc")) })
 	order(4, &api.Command{Kind: &api.Command_Rollback{
-		Rollback: &api.RollbackRequest{Stage: stage, Rollout: oneOf(h, svc.MeantByRollback(stage, h.Time), recent(h, svc.Rollouts)).GetId()},
+		Rollback: &api.RollbackRequest{Stage: stage, Rollout: oneOf(h, svc.MeantByRollback("ann", stage, h.Time), recent(h, svc.Rollouts)).GetId()},
 	}})
 	order(8, thawOrder())
 	add(12, func() { h.approveIn(stage) })

@@ -158,7 +158,7 @@ func TestAHostInAWaveHearsOfEveryReleaseThatIsAboutToBeWithdrawn(t *testing.T) {
 	r.step()
 	ask := &api.AskBatch{Wanted: []*api.Activation{{Service: service, Group: "stage-a", Release: v4.Id}}}
 	r.leader.Grant(r.Stamp(), ask)
-	r.order(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: v2.Id}}})
+	r.order(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{To: v1.Rollout}}})
 	r.step()
 	grant := r.leader.Grant(r.Stamp(), ask)
 	for _, release := range []*api.Release{v1, v2.Release, v3, v4} {

@@ -102,9 +102,9 @@ func (s *service) enqueue(svc *state.Service, order *Proposal) error {
 	if len(s.orders) >= maxQueuedOrders {
 		return ErrBusy
 	}
-	// A rollback that names no rollout is pinned now. Otherwise, if a verdict came first, it would withdraw the success before.
+	// A rollback that names no rollout is pinned now. Otherwise, if a verdict or another order came first, it would undo something else.
 	if rollback := order.Command.GetRollback(); rollback != nil && rollback.Rollout+rollback.To+rollback.Secret == "" {
-		rollback.Rollout, order.Command.RolloutPinned = svc.MeantByRollback(rollback.Stage, s.now()).GetId(), true
+		rollback.Rollout, order.Command.RolloutPinned = svc.MeantByRollback(order.Command.By, rollback.Stage, s.now()).GetId(), true
 	}
 	s.orders, s.restsUntil = append(s.orders, order), 0
 	return nil

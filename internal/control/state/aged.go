@@ -49,6 +49,44 @@ func (svc *Service) keptReleases() []*api.Release {
 	return kept
 }
 
+// successes returns every release on record that has succeeded and has not been withdrawn: the kept ones and then the others, each newest first.
+func (svc *Service) successes() []*api.Release {
+	all, listed := svc.keptReleases(), map[uint64]bool{}
+	for _, r := range all {
+		listed[r.Sequence] = true
+	}
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if r.Ending != nil && !isUndone(r) && !listed[r.Release.Sequence] {
+			all, listed[r.Release.Sequence] = append(all, r.Release), true
+		}
+	}
+	return all
+}
+
+// relistSuccesses puts back among the good releases those that retention has dropped since a build arrived, and returns a function that
+// drops them again. Without them, a later change or a repeat would be taken for the build's arrival.
+func (svc *Service) relistSuccesses(build string) (undo func()) {
+	var before [][]*api.Release
+	for i, stage := range svc.Stages {
+		before, stage.Good = append(before, stage.Good), slices.Clone(stage.Good)
+		newest := at(before[i], slices.IndexFunc(before[i], func(r *api.Release) bool { return r.Build == build }))
+		wanted := newest.GetRollout()
+		for _, r := range slices.Backward(svc.Rollouts) {
+			if r.Id != wanted || r.Release.Build != build {
+				continue
+			}
+			if wanted = r.Previous.GetRollout(); !isUndone(r) {
+				stage.Good = withRelease(stage.Good, r.Release)
+			}
+		}
+	}
+	return func() {
+		for i, good := range before {
+			svc.Stages[i].Good = good
+		}
+	}
+}
+
 // EarlierReleases returns what a rollback can go to, newest first.
 func (svc *Service) EarlierReleases() []*api.Release {
 	kept := svc.keptReleases()

@@ -17,7 +17,7 @@ import (
 const (
 	// A change to a service's file is guarded for so long, unless so many have followed it.
 	changeGuardedFor  = 7 * 24 * time.Hour
-	maxGuardedChanges = 64
+	maxGuardedChanges = 256
 	// maxKnownTo bounds the operators who are known to have a change. Any further one is asked before taking it back.
 	maxKnownTo = 8
 )
@@ -58,22 +58,32 @@ func checksum(text string) uint32 { return crc32.ChecksumIEEE([]byte(text)) }
 func (s *State) checkNothingTakenBack(svc *Service, cmd *api.Command) error {
 	spec := proto.CloneOf(cmd.GetApplyService())
 	fleet.FillDefaults(spec)
-	now, next := fleet.DescribeService(svc.Spec), fleet.DescribeService(spec)
-	var undone []string
-	for _, key := range fleet.DifferingKeys(now, next) {
-		keySum, valueSum := checksum(key), checksum(next[key])
-		i := slices.IndexFunc(svc.FileChanges, func(c *api.FileChange) bool {
-			return c.Key == keySum && c.FormerValue == valueSum && s.stillGuards(c) && !slices.Contains(c.KnownTo, cmd.By)
-		})
-		if i >= 0 {
-			undone = append(undone, key+", changed by "+svc.FileChanges[i].KnownTo[0])
-		}
+	undone := s.takenBack(svc, cmd.By, valuesOf(svc.Spec), valuesOf(spec))
+	if undone == nil { // Version 0.3.0 noted its changes by their descriptions.
+		undone = s.takenBack(svc, cmd.By, fleet.DescribeService(svc.Spec), fleet.DescribeService(spec))
 	}
 	if undone == nil {
 		return nil
 	}
 	return reject(Conflict, "this may be an older copy of the file of %s: it takes back %s. Update it or, if that is meant, add --take-back",
 		svc.Name(), fleet.Line(strings.Join(undone, "; "), fleet.MaxTroubleBytes))
+}
+
+// takenBack lists the keys that would return to any of their former values, past a change that an operator is not known to have.
+func (s *State) takenBack(svc *Service, by string, now, next map[string]string) (undone []string) {
+	for _, key := range fleet.DifferingKeys(now, next) {
+		keySum, valueSum, former := checksum(key), checksum(next[key]), false
+		for _, c := range svc.FileChanges {
+			if c.Key != keySum || !s.stillGuards(c) {
+				continue
+			}
+			if former = former || c.FormerValue == valueSum; former && !slices.Contains(c.KnownTo, by) {
+				undone = append(undone, keyName(key)+", changed by "+c.KnownTo[0])
+				break
+			}
+		}
+	}
+	return slices.Compact(undone)
 }
 
 func (s *State) stillGuards(c *api.FileChange) bool {
@@ -93,8 +103,8 @@ func (s *State) noteFileChanges(svc *Service, by string, spec *api.Service) {
 			c.KnownTo = append(c.KnownTo, by)
 		}
 	}
-	before := fleet.DescribeService(svc.Spec)
-	for _, key := range fleet.DifferingKeys(before, fleet.DescribeService(spec)) {
+	before := valuesOf(svc.Spec)
+	for _, key := range fleet.DifferingKeys(before, valuesOf(spec)) {
 		svc.FileChanges = append(svc.FileChanges, &api.FileChange{
 			Key: checksum(key), FormerValue: checksum(before[key]), MadeFleetMs: s.data.Now.GetFleetMs(), KnownTo: []string{by},
 		})

@@ -50,11 +50,11 @@ func (s *State) refresh(svc *Service) {
 
 // deriveGoal returns the goal that follows from the service's record, without an epoch.
 func (svc *Service) deriveGoal() *api.Goal {
+	last := svc.stageAssignment(svc.lastStage(), nil)
 	return &api.Goal{
 		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
-		Assignments: svc.assignments(), Stable: svc.StableIn(svc.lastStage()), Fallback: svc.safeFallbackIn(svc.lastStage()),
+		Assignments: svc.assignments(), Stable: last.Release, Fallback: last.Fallback, OlderGood: last.OlderGood,
 		Stage: svc.prefetches(), Withdrawn: slices.Clone(svc.Withdrawn), Traffic: svc.trafficPolicy(), UpcomingSecrets: svc.upcomingSecrets(),
-		OlderGood:        svc.olderGoodIn(svc.lastStage(), svc.StableIn(svc.lastStage())),
 		StopFirstThrough: svc.StopFirstThrough,
 	}
 }

@@ -77,11 +77,11 @@ func TestKeepingTheRecordEndsItsRolloutOfABuildThatWasRolledBackSince(t *testing
 
 func TestAPasswordThatWaitedInTheBackupDoesNotReplaceANewerOne(t *testing.T) {
 	l := withPasswords(t)
-	shipped(l, "v2")
+	v2 := shipped(l, "v2")
 	l.Must(setSecret("main", "main-2"))
 	last := restoredAfter(l, func() {
 		rotated(l, "main-3")
-		l.Must(rollback())
+		l.Must(rollbackBy(&api.RollbackRequest{Rollout: v2}))
 	})
 	l.Must(keepOf(last, &api.KeepRequest{}))
 	shipped(l, "v3")

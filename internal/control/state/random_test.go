@@ -111,6 +111,8 @@ func (o *randomOperator) checkPassword(cmd *api.Command) {
 }
 
 func (o *randomOperator) checkGoal() {
+	goal := o.svc().Goal
+	o.require(!fleet.HasOlderSecret(goal.Fallback.GetRun(), goal.Stable.GetRun()), "hosts fall back from %v to %v", goal.Stable, goal.Fallback)
 	for i := range o.svc().Stages {
 		r := o.svc().StableIn(i)
 		o.require(r != nil && o.svc().Build(r.Build) != nil, "stage %d has %v, whose build is not kept", i, r)
@@ -145,7 +147,9 @@ func (o *randomOperator) act() {
 			o.advance()
 		}
 	case 8, 9:
-		o.orderFleet(setSecret(oneOf(o.Rand, "main", "main", "extra"), fmt.Sprintf("secret-%04d", len(o.told))))
+		set := setSecret(oneOf(o.Rand, "main", "main", "extra"), fmt.Sprintf("secret-%04d", len(o.told)))
+		set.RollOut = len(o.told)%4 != 0
+		o.orderFleet(set)
 		o.rollOutSettings()
 	case 10:
 		spec := proto.CloneOf(svc.Spec)
@@ -211,8 +215,11 @@ func (o *randomOperator) advance() {
 func (o *randomOperator) rollBackCode(request *api.RollbackRequest) (accepted bool) {
 	password := func() string { return o.svc().Stable().Run.Secrets["PASSWORD"].Id }
 	before := password()
+	if r := o.svc().Running(); r != nil && r.StageIndex == 0 && len(r.Waves) > 0 {
+		before = r.Release.Run.Secrets["PASSWORD"].Id // The one wave has every host.
+	}
 	accepted = o.order(rollbackBy(request))
-	o.require(password() == before, "the password has gone from %s to %s", before, password())
+	o.require(!accepted || password() == before, "the password has gone from %s to %s", before, password())
 	return accepted
 }
 

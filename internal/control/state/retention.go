@@ -58,7 +58,7 @@ func (svc *Service) forgetOldRecords() {
 		cameBack := func(c *api.SettingsChange) bool {
 			r := svc.Rollout(c.Rollout)
 			return c != change && c.State == api.SettingsChange_STATE_WAITING && r.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK &&
-				(change.State != api.SettingsChange_STATE_REJECTED || change.Revision > r.SettingsRevision)
+				(change.State != api.SettingsChange_STATE_REJECTED || change.Revision > r.SettingsRevision) && !goesBefore(c, change)
 		}
 		i := slices.Index(svc.Changes, change) + 1
 		svc.Changes = slices.Concat(slices.DeleteFunc(svc.Changes[:i], func(c *api.SettingsChange) bool {

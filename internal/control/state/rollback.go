@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -15,34 +14,6 @@ import (
 
 // This file undoes a release that a verdict or an operator has rejected. It leaves every stage at once, together with the later
 // releases that contain it.
-
-// justUndoneFor is how long after a rollback an order that names no rollout is taken to mean that one.
-const justUndoneFor = 2 * time.Minute
-
-// MeantByRollback returns the rollout that somebody who orders a rollback now, and names none, most likely has in mind. It is nil
-// if that is simply the newest success. An order that comes just after another rollback must not undo what has replaced that.
-func (svc *Service) MeantByRollback(stage string, now time.Duration) (meant *api.Rollout) {
-	newest := true
-	for _, r := range slices.Backward(svc.Rollouts) {
-		if stage != "" && r.Stage != stage {
-			continue
-		}
-		undoneAt, cause := r.Withdrawal.GetCommitted(), r.Ending.GetCause()
-		if cause == api.Cause_CAUSE_VERDICT || cause == api.Cause_CAUSE_OPERATOR || newest && cause != api.Cause_CAUSE_UNSPECIFIED {
-			undoneAt = r.Ending.Ended
-		}
-		switch {
-		case undoneAt != nil && (newest || now < fleet.Millis(undoneAt.FleetMs)+justUndoneFor):
-			return r
-		case r.Ending == nil:
-			meant = r
-		}
-		if newest = false; r.ChosenBecause == "" && !r.SettingsOnly || now >= fleet.Millis(r.Accepted.FleetMs)+justUndoneFor {
-			break // A person has shipped since, or enough time has passed.
-		}
-	}
-	return meant
-}
 
 // rollback carries out an operator's rollback.
 func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackRequest) (*api.Rollout, error) {
@@ -70,29 +41,76 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 
 // undoRollout is the rollback that names no release to go to, and no secret.
 func (s *State) undoRollout(svc *Service, cmd *api.Command, req *api.RollbackRequest) (*api.Rollout, error) {
-	bad, err := s.rolloutToUndo(svc, req)
+	bad, err := s.rolloutToUndo(svc, req, cmd.RolloutPinned)
 	if err == nil {
-		bad, err = svc.pastSecrets(bad, req.Rollout != "" && !cmd.RolloutPinned)
+		err = svc.checkBringsCode(bad)
 	}
 	if err != nil {
 		return nil, err
 	}
+	undo := svc.relistSuccesses(bad.Release.Build)
 	f := svc.faultOf(bad, true)
+	if err := cmp.Or(svc.checkSomethingIsLeft(bad, f), s.checkReturns(svc, f)); err != nil {
+		undo()
+		return nil, err
+	}
+	s.withdrawFault(svc, orderedWithdrawal(cmd, bad), f)
+	s.record(cmd.By, "rolled back rollout %s of %s%s", bad.Id, svc.Name(), suffix(": ", req.Reason))
+	return bad, nil
+}
+
+// leftIn returns the release that a stage has once a fault has been withdrawn, or nil.
+func (svc *Service) leftIn(stage int, f fault) *api.Release {
+	good := slices.Clone(svc.goodIn(stage))
+	if f.allSince && svc.passedEveryStage(f.before) {
+		good = withRelease(good, f.before)
+	}
+	return at(slices.DeleteFunc(good, f.covers), 0)
+}
+
+func (svc *Service) checkSomethingIsLeft(bad *api.Rollout, f fault) error {
 	for i, stage := range svc.Stages {
-		left := at(slices.DeleteFunc(slices.Clone(stage.Good), f.covers), 0)
+		left := svc.leftIn(i, f)
 		if len(stage.Good) > 0 && left == nil {
-			return nil, reject(Conflict, "%s has no earlier good build to return to%s: %s",
+			return reject(Conflict, "%s has no earlier good build to return to%s: %s",
 				svc.Name(), suffix(" in stage ", at(svc.Spec.Stages, i).GetName()), svc.otherWayBack(f))
 		}
 		if left.GetId() == f.origin.Id && left.Sequence < f.before.GetSequence() {
-			return nil, reject(Conflict, "stage %[1]s ran this very release before rollout %[2]s, and would lose it too: to do that on purpose, "+
+			return reject(Conflict, "stage %[1]s ran this very release before rollout %[2]s, and would lose it too: to do that on purpose, "+
 				"add --stage %[1]s; otherwise freeze %[3]s, and ship build %[4]s with --despite-freeze",
 				svc.Spec.Stages[i].Name, bad.Id, svc.Name(), fleet.Short(f.before.Build))
 		}
 	}
-	s.withdraw(svc, orderedWithdrawal(cmd, bad))
-	s.record(cmd.By, "rolled back rollout %s of %s%s", bad.Id, svc.Name(), suffix(": ", req.Reason))
-	return bad, nil
+	return nil
+}
+
+// checkReturns refuses an operator's rollback that would take a stage to other data, or to another user or port along with its build,
+// or that would give a new secret to hosts which have been shut out of it.
+func (s *State) checkReturns(svc *Service, f fault) error {
+	for i, stable := range svc.stableReleases() {
+		back := svc.leftIn(i, f)
+		if back == nil || stable == nil || back == stable {
+			continue
+		}
+		moved, remedy := fleet.MovedData(stable.Run, back.Run), "apply a file with the settings that you want"
+		if back.Build != stable.Build {
+			remedy = fmt.Sprintf("for that build with the present settings, freeze %s and run `fleetwave ship --build %s -s %[1]s --despite-freeze`",
+				svc.Name(), fleet.Short(back.Build))
+		}
+		if back.Build != stable.Build || f.allSince {
+			moved = fleet.Moved(stable.Run, back.Run)
+		}
+		if moved != "" {
+			return reject(Conflict, "rollout %s had another %s, which a rollback does not take back: %s", back.Rollout, moved, remedy)
+		}
+		for _, ref := range fleet.SecretRefs(back.Run) {
+			if version := s.versionToKeep(svc, ref, stable, nil); version != nil && version.Id != ref.Id && svc.shutsOut(back.Run, stable.Run, ref.Name) {
+				return reject(Conflict, "the settings of rollout %s would give version %d of secret %s to hosts that a later file leaves out: %s",
+					back.Rollout, version.Version, ref.Name, remedy)
+			}
+		}
+	}
+	return nil
 }
 
 func isUndone(r *api.Rollout) bool {
@@ -115,55 +133,6 @@ func orderedWithdrawal(cmd *api.Command, bad *api.Rollout) withdrawal {
 		bad: bad, cause: api.Cause_CAUSE_OPERATOR, reason: "rolled back by " + cmd.By + suffix(": ", comment),
 		decided: cmd.Decided, by: cmd.By, comment: comment,
 	}
-}
-
-// rolloutToUndo returns the rollout that an operator's rollback is about: the one that it names, or else the running one, or
-// else the newest success.
-func (s *State) rolloutToUndo(svc *Service, req *api.RollbackRequest) (usual *api.Rollout, err error) {
-	stage, running := 0, svc.Running()
-	if req.Stage != "" {
-		if stage, err = svc.stageNamed(req.Stage); err != nil {
-			return nil, err
-		}
-	}
-	// To end a rollout that only repeats the stable release would leave every host on what the operator objects to.
-	instead := func(r *api.Rollout) *api.Rollout {
-		if stable := svc.StableIn(int(r.StageIndex)); r == running && r.Release.Id == stable.GetId() {
-			return cmp.Or(svc.Rollout(stable.Rollout), r)
-		}
-		return r
-	}
-	usual = svc.Rollout(svc.StableIn(stage).GetRollout())
-	if running != nil && (req.Stage == "" || int(running.StageIndex) == stage) {
-		usual = instead(running)
-	}
-	owner, named, _ := s.FindRollout(req.Rollout)
-	switch {
-	case usual == nil:
-		return nil, reject(Conflict, "%s has no rollout to undo: ship the build that you want", svc.Name())
-	case req.Rollout == "":
-		return usual, nil
-	case owner != svc:
-		return nil, reject(NotFound, "%[1]s has no rollout %[2]s: see `fleetwave history %[1]s`", svc.Name(), req.Rollout)
-	case named == running:
-		return instead(named), nil
-	case isUndone(named):
-		return nil, reject(Conflict, "rollout %s has been rolled back already, so a rollback now would undo rollout %s, of %s: "+
-			"to do that on purpose, run `fleetwave rollback %s --rollout %[2]s`",
-			named.Id, usual.Id, fleet.DescribeRelease(usual.Release, usual.Previous), svc.Name())
-	case svc.superseded(named.Release):
-		return nil, reject(Conflict, "a rollback now would undo rollout %s, not %s: see `fleetwave history %s`", usual.Id, named.Id, svc.Name())
-	}
-	return named, nil
-}
-
-// superseded reports whether a release that has succeeded is no longer a good one, or every stage has gone on to other code.
-func (svc *Service) superseded(r *api.Release) bool {
-	last := svc.StableIn(svc.lastStage())
-	if brought := svc.broughtCode(svc.Rollout(last.GetRollout())); brought != nil {
-		last = brought.Release
-	}
-	return r.Sequence < last.GetSequence() || !slices.ContainsFunc(svc.Good(), func(good *api.Release) bool { return codeOf(good) == codeOf(r) })
 }
 
 func sameRelease(r *api.Release) func(*api.Release) bool {
@@ -272,10 +241,11 @@ func (s *State) withdrawFault(svc *Service, w withdrawal, f fault) {
 		return
 	}
 
-	releases := slices.DeleteFunc(svc.keptReleases(), func(r *api.Release) bool { return !covers(r) })
-	anySuccess := len(releases) > 0
-	if r := svc.Running(); r != nil && covers(r.Release) && (newBuild || r.Release.Build == origin.Build) {
-		releases = append(releases, r.Release)
+	releases := slices.DeleteFunc(svc.successes(), func(r *api.Release) bool { return !covers(r) })
+	anySuccess := slices.ContainsFunc(svc.keptReleases(), covers)
+	running := svc.Running()
+	if r := running; r != nil && covers(r.Release) && (newBuild || r.Release.Build == origin.Build) {
+		releases = slices.Insert(releases, 0, r.Release)
 		s.endRolledBack(svc, w.decided, w.cause, w.reason)
 	} else if r != nil {
 		s.endRolledBack(svc, w.decided, api.Cause_CAUSE_OVERTAKEN, fmt.Sprintf("rollout %s was %s", w.bad.Id, w.reason))
@@ -287,16 +257,26 @@ func (s *State) withdrawFault(svc *Service, w withdrawal, f fault) {
 		svc.markWithdrawn(func(r *api.Release) bool { return covers(r) || r.Sequence > svc.Stable().GetSequence() })
 		svc.markKeptSecretsShipped()
 	}
+	if byOperator && running != nil {
+		s.keepSecretsOf(svc, running)
+	}
 	svc.rejectChanges(f.changes, w.bad, byOperator)
+	if f.allSince {
+		svc.rejectFilesWith(before.Run, w.bad, byOperator)
+	}
 	if newBuild {
-		s.bar(svc, w.bad.Release, &api.Bar{Cause: w.cause, Reason: w.reason, Stage: w.bad.StageIndex})
-		for _, r := range slices.DeleteFunc(releases, func(r *api.Release) bool { return f.olderBuilds[r.Build] }) {
+		// The goal names only the last few bars, so those must be of the builds that hosts are most likely to have.
+		for _, r := range slices.Backward(releases) {
+			if f.olderBuilds[r.Build] || r.Build == w.bad.Release.Build {
+				continue
+			}
 			reason := fmt.Sprintf("withdrawn because it came after build %s (%s)", fleet.Short(origin.Build), w.reason)
 			if r.Build == origin.Build {
 				reason = fmt.Sprintf("withdrawn together with build %s (%s)", fleet.Short(w.bad.Release.Build), w.reason)
 			}
 			s.bar(svc, r, &api.Bar{Cause: w.cause, Reason: reason, Stage: w.bad.StageIndex, Inherited: true})
 		}
+		s.bar(svc, w.bad.Release, &api.Bar{Cause: w.cause, Reason: w.reason, Stage: w.bad.StageIndex})
 	}
 
 	// A fault that got this far is one that the canaries and the first stage may not see, so a person must say when to go on.
@@ -316,17 +296,31 @@ func (s *State) withdrawFault(svc *Service, w withdrawal, f fault) {
 	svc.Next = nil
 }
 
-// removeFromStages returns each stage to its newest release that is not withdrawn, with the secrets that it has now.
+// removeFromStages returns each stage to its newest release that is not withdrawn, with the secrets and the data that it has now.
 func (s *State) removeFromStages(svc *Service, f fault, decided *api.Stamp) {
 	left := svc.stableReleases()
 	svc.dropReleases(f.covers)
 	for i, stage := range svc.Stages {
 		if back := svc.StableIn(i); back != nil && back != left[i] {
-			stage.Good[0] = s.withNewestSecrets(svc, back, left[i], f.changes)
+			stage.Good[0] = withDataOf(left[i], s.withNewestSecrets(svc, back, left[i], f.changes))
 		}
 	}
 	s.recallReplaced(svc, left, decided)
 	s.refillGates(svc)
+}
+
+// withDataOf returns the release that a stage goes back to, on the data of the one that it leaves. An operator's rollback across such a
+// change is refused, but a later stage's verdict cannot be.
+func withDataOf(left, back *api.Release) *api.Release {
+	if fleet.MovedData(left.Run, back.Run) == "" || !fleet.KeepsData(left.Run) || !fleet.KeepsData(back.Run) {
+		return back
+	}
+	back = proto.CloneOf(back)
+	if back.Run.Data = left.Run.Data; back.Run.Runtime == left.Run.Runtime {
+		back.Run.Mounts = left.Run.Mounts
+	}
+	back.Id = fleet.ReleaseID(back.Build, back.Run)
+	return back
 }
 
 // stableReleases returns the stable release of each stage.

@@ -29,8 +29,9 @@ func (s *State) rollBackTo(svc *Service, cmd *api.Command, req *api.RollbackRequ
 	if !undoesRunning && (bad == nil || codeOf(svc.Stable()) == codeOf(target)) {
 		return nil, reject(Conflict, "%s runs that build with those settings already: a secret goes back only with --secret", svc.Name())
 	}
-	passedEveryStage := slices.ContainsFunc(svc.Aged, func(a *api.AgedRelease) bool { return a.Release.Sequence == target.Sequence })
-	if err := s.checkWayBack(svc, target, passedEveryStage); err != nil {
+	passedEveryStage := svc.passedEveryStage(target)
+	f := svc.faultSince(target, bad)
+	if err := cmp.Or(s.checkReturns(svc, f), s.checkWayBack(svc, target, passedEveryStage)); err != nil {
 		return nil, err
 	}
 
@@ -39,9 +40,13 @@ func (s *State) rollBackTo(svc *Service, cmd *api.Command, req *api.RollbackRequ
 			stage.Good = withRelease(stage.Good, target)
 		}
 	}
-	s.withdrawFault(svc, orderedWithdrawal(cmd, bad), svc.faultSince(target, bad))
+	s.withdrawFault(svc, orderedWithdrawal(cmd, bad), f)
 	s.record(cmd.By, "rolled %s back to build %s, of rollout %s%s", svc.Name(), fleet.Short(target.Build), target.Rollout, suffix(": ", req.Reason))
 	return bad, nil
+}
+
+func (svc *Service) passedEveryStage(r *api.Release) bool {
+	return slices.ContainsFunc(svc.Aged, func(a *api.AgedRelease) bool { return a.Release.Sequence == r.Sequence })
 }
 
 // findKeptRelease returns the newest kept release whose rollout, build or commit starts with a prefix.
@@ -106,10 +111,10 @@ func (s *State) checkWayBack(svc *Service, target *api.Release, passedEveryStage
 func (svc *Service) faultSince(target *api.Release, bad *api.Rollout) fault {
 	f := fault{before: target, origin: bad.Release, allSince: true, olderBuilds: map[string]bool{}}
 	for _, r := range svc.keptReleases() {
-		switch {
-		case r.Sequence <= target.Sequence:
-			f.olderBuilds[r.Build] = true
-		case r.Build != target.Build:
+		f.olderBuilds[r.Build] = f.olderBuilds[r.Build] || r.Sequence <= target.Sequence
+	}
+	for _, r := range svc.successes() {
+		if r.Sequence > target.Sequence && r.Build != target.Build && (f.origin.Build == target.Build || r.Sequence < f.origin.Sequence) {
 			f.origin = r
 		}
 	}

@@ -45,7 +45,7 @@ func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
 		if err := fleet.PinSecrets(spec, secrets); err != nil {
 			return reject(Invalid, "%v", err)
 		}
-		if !proto.Equal(spec, svc.Spec) {
+		if !proto.Equal(spec, svc.Spec) || versionIn(svc.Stable().GetRun(), secret.Name) != nil {
 			svc.Spec, svc.SettingsRevision = spec, svc.SettingsRevision+1
 		}
 		// It is queued even if the newest settings do not use the secret, since a rollback may bring back some that do.
@@ -56,7 +56,7 @@ func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
 	}
 	s.data.Secrets = secrets
 	s.dropSecrets(func(old *api.Secret) bool {
-		return old != secret && old.Service == secret.Service && old.Name == secret.Name && !svc.usesSecret(old)
+		return old != secret && old.Service == secret.Service && old.Name == secret.Name && !svc.usesSecret(old) && !svc.awaitsSecret(old)
 	})
 	s.record(cmd.By, "set secret %s of %s, to version %d", secret.Name, secret.Service, secret.Version)
 	return nil
@@ -98,6 +98,9 @@ func (svc *Service) liveSettings() []*api.Run {
 		svc.next = svc.settingsWith(svc.waitingChanges())
 	}
 	runs := []*api.Run{svc.Spec.Run, svc.next, svc.Running().GetRelease().GetRun()}
+	for _, change := range svc.unheldChanges() {
+		runs = append(runs, change.Run)
+	}
 	for _, release := range slices.Concat(svc.Good(), fleet.Releases(svc.Goal)) {
 		runs = append(runs, release.Run)
 	}
@@ -111,6 +114,13 @@ func refersTo(id string) func(*api.SecretRef) bool {
 func (svc *Service) usesSecret(secret *api.Secret) bool {
 	return slices.ContainsFunc(svc.liveSettings(), func(run *api.Run) bool {
 		return slices.ContainsFunc(fleet.SecretRefs(run), refersTo(secret.Id))
+	})
+}
+
+// awaitsSecret reports whether a version of a secret has yet to go out. The service may be nil.
+func (svc *Service) awaitsSecret(secret *api.Secret) bool {
+	return svc != nil && slices.ContainsFunc(svc.Changes, func(change *api.SettingsChange) bool {
+		return change.Secret.GetId() == secret.Id && change.State == api.SettingsChange_STATE_WAITING
 	})
 }
 

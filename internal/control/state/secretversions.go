@@ -62,40 +62,98 @@ func (svc *Service) broughtCode(r *api.Rollout) *api.Rollout {
 	return r
 }
 
-// pastSecrets returns the rollout that a rollback undoes in place of one that may have changed only secrets. It refuses to guess if the
-// operator has named such a rollout, or is watching it.
-func (svc *Service) pastSecrets(r *api.Rollout, named bool) (*api.Rollout, error) {
+// checkBringsCode refuses the rollback of a rollout that changes only secrets, or repeats one that did. The operator may mean the secret,
+// or the build or settings before it.
+func (svc *Service) checkBringsCode(r *api.Rollout) error {
 	code := svc.broughtCode(r)
-	switch {
-	case r.Ending == nil && !changesOnlySecrets(r):
-		return r, nil
-	case changesOnlySecrets(r) && (named || r.Ending == nil), changesOnlySecrets(code):
-		secret := ""
-		for _, ref := range fleet.SecretRefs(r.Release.Run) {
-			if versionIn(r.Previous.GetRun(), ref.Name).GetId() != ref.Id {
-				secret = ref.Name
-			}
-		}
-		return nil, reject(Conflict, "rollout %s changes only secrets, which go back only by name: run `fleetwave rollback %s --secret %s`. "+
-			"To undo the build or settings before it, run `fleetwave rollback %[2]s --rollout %[4]s`", r.Id, svc.Name(), cmp.Or(secret, "NAME"), code.Id)
+	if code == r && !changesOnlySecrets(r) {
+		return nil
 	}
-	return code, nil
+	before, secret := r.Previous, "NAME"
+	if !changesOnlySecrets(r) {
+		before = code.Release
+	}
+	for _, ref := range fleet.SecretRefs(r.Release.Run) {
+		if versionIn(before.GetRun(), ref.Name).GetId() != ref.Id {
+			secret = ref.Name
+		}
+	}
+	return reject(Conflict, "rollout %s changes only secrets, which go back only by name: run `fleetwave rollback %s --secret %s`. "+
+		"To undo the build or settings before it, run `fleetwave rollback %[2]s --rollout %[4]s`", r.Id, svc.Name(), secret, code.Id)
 }
 
-// withNewestSecrets returns the release that a stage goes back to, with the secrets of the one that it leaves, but for those at fault.
-// A secret that the latter does not use gets its newest version that has not been rejected.
+// withNewestSecrets returns the release that a stage goes back to, with the secrets of the one that it leaves, as far as its hosts may have them.
 func (s *State) withNewestSecrets(svc *Service, back, left *api.Release, atFault []*api.SettingsChange) *api.Release {
 	return withVersions(back, func(ref *api.SecretRef) *api.Secret {
-		secret := fleet.NewestSecret(s.data.Secrets, svc.Name(), ref.Name)
-		if now := versionIn(left.GetRun(), ref.Name); now != nil {
-			secret = &api.Secret{Version: now.Version, Id: now.Id, Binary: s.secret(now.Id).GetBinary()}
-		}
-		ofIt := func(change *api.SettingsChange) bool { return change.Secret.GetId() == secret.GetId() }
-		if secret == nil || slices.ContainsFunc(atFault, ofIt) || svc.changeOf(secret.Id).GetState() == api.SettingsChange_STATE_REJECTED {
+		if svc.shutsOut(back.Run, left.GetRun(), ref.Name) {
 			return nil
 		}
-		return secret
+		return s.versionToKeep(svc, ref, left, atFault)
 	})
+}
+
+// versionToKeep returns the version of a secret in the release that a stage leaves, or else its newest. It is nil if that is at fault
+// or has been rejected.
+func (s *State) versionToKeep(svc *Service, ref *api.SecretRef, left *api.Release, atFault []*api.SettingsChange) *api.Secret {
+	secret := fleet.NewestSecret(s.data.Secrets, svc.Name(), ref.Name)
+	if now := versionIn(left.GetRun(), ref.Name); now != nil {
+		secret = &api.Secret{Version: now.Version, Id: now.Id, Binary: s.secret(now.Id).GetBinary()}
+	}
+	ofIt := func(change *api.SettingsChange) bool { return change.Secret.GetId() == secret.GetId() }
+	if secret == nil || slices.ContainsFunc(atFault, ofIt) || svc.changeOf(secret.Id).GetState() == api.SettingsChange_STATE_REJECTED {
+		return nil
+	}
+	return secret
+}
+
+// shutsOut reports whether the newest file that uses a secret keeps it from hosts to which some settings would give it. Such hosts get no new
+// version of it. That is no matter for those which have the version already, under the settings given, which may be nil.
+func (svc *Service) shutsOut(run, given *api.Run, secret string) bool {
+	if !fleet.GivesSecretToMore(run, given, secret) {
+		return false
+	}
+	newest := svc.Spec.Run
+	for i := len(svc.Rollouts) - 1; versionIn(newest, secret) == nil; i-- {
+		if i < 0 {
+			return false
+		}
+		if r := svc.Rollouts[i]; r.StageIndex == 0 {
+			newest = r.Release.Run
+		}
+	}
+	return fleet.GivesSecretToMore(run, newest, secret)
+}
+
+// keepSecretsOf follows an operator's end of a running rollout. If all hosts of its stage were given its secrets, they keep them.
+// Otherwise those go on by themselves, in waves: they have not been proven, and must not reach every host at once.
+func (s *State) keepSecretsOf(svc *Service, r *api.Rollout) {
+	stage := svc.Stages[r.StageIndex]
+	if len(r.Waves) == 0 || len(stage.Good) == 0 {
+		return
+	}
+	raised := func(older *api.Release) *api.Release {
+		if !fleet.HasOlderSecret(older.Run, r.Release.Run) {
+			return older
+		}
+		return s.withNewestSecrets(svc, older, r.Release, nil)
+	}
+	if InLastWave(r) {
+		stage.Good[0] = raised(stage.Good[0])
+		for _, w := range stage.Waiting {
+			w.Release = raised(w.Release)
+		}
+		svc.markKeptSecretsShipped()
+	}
+	svc.stopHoldingSecretsOf(r.Release)
+}
+
+// stopHoldingSecretsOf lets the waiting secrets that some hosts have had with a release go on to the others without a build.
+func (svc *Service) stopHoldingSecretsOf(r *api.Release) {
+	for _, ref := range fleet.SecretRefs(r.GetRun()) {
+		if change := svc.changeOf(ref.Id); change != nil && change.State == api.SettingsChange_STATE_WAITING {
+			change.Held = false
+		}
+	}
 }
 
 func (s *State) secret(id string) *api.Secret {
@@ -115,6 +173,7 @@ func (svc *Service) markKeptSecretsShipped() {
 			change.State, change.Sequence = api.SettingsChange_STATE_SHIPPED, svc.Stable().Sequence
 		}
 	}
+	svc.stopHoldingSecretsOf(svc.Stable())
 }
 
 // lastStageLacks reports whether a change is a version of a secret that the first stage has, and the last has another.
@@ -173,8 +232,13 @@ func (s *State) versionsToSwap(svc *Service, name string) (bad *api.SecretRef, p
 	}
 	const remedy = ": give it the value that you want with `fleetwave secret set %[1]s %[2]s`"
 	for _, change := range svc.Changes {
-		if change.Secret.GetName() == name && change.Secret.Version > bad.Version && change.State == api.SettingsChange_STATE_REJECTED {
+		switch {
+		case change.Secret.GetName() != name || change.Secret.Version <= bad.Version:
+		case change.State == api.SettingsChange_STATE_REJECTED:
 			return nil, nil, reject(Conflict, "secret %[2]s of %[1]s has been rolled back already"+remedy, svc.Name(), name)
+		case change.State == api.SettingsChange_STATE_WAITING:
+			return nil, nil, reject(Conflict, "hosts have version %[3]d of secret %[2]s, and version %[4]d is waiting to go out, so this could mean either"+remedy,
+				svc.Name(), name, bad.Version, change.Secret.Version)
 		}
 	}
 	for _, r := range slices.Backward(svc.Rollouts) {

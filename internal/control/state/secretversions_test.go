@@ -38,7 +38,8 @@ func TestARollbackOfCodeKeepsTheNewestSecrets(t *testing.T) {
 			newest = fmt.Sprint("main-", i+2)
 			rejected(l, rollbackBy(&api.RollbackRequest{Rollout: rotated(l, newest)}), "--secret main")
 		}
-		if undone := l.Must(rollback()).Rollout; undone != v3 || l.Svc().Barred(BuildID("v3")) == nil {
+		rejected(l, rollback(), "--rollout "+v3)
+		if undone := l.Must(rollbackBy(&api.RollbackRequest{Rollout: v3})).Rollout; undone != v3 || l.Svc().Barred(BuildID("v3")) == nil {
 			t.Errorf("it undid %s, and not %s", undone, v3)
 		}
 		wantRunning(l, "v2/"+newest)
@@ -81,7 +82,12 @@ func TestASecretGoesBackByNameAndTakesNothingWithIt(t *testing.T) {
 		},
 		"just after its success": func(l *Log) string { rotated(l, "typo"); return "v2" },
 		"after another build":    func(l *Log) string { rotated(l, "typo"); shipped(l, "v3"); return "v3" },
-		"after a rollback":       func(l *Log) string { rotated(l, "typo"); l.Must(rollback()); return "v1" },
+		"after a rollback":       func(l *Log) string {
+			v2 := l.Svc().Stable().Rollout
+			rotated(l, "typo")
+			l.Must(rollbackBy(&api.RollbackRequest{Rollout: v2}))
+			return "v1"
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := withPasswords(t)

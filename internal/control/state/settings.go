@@ -20,12 +20,21 @@ func settingsDigest(run *api.Run) string { return fleet.ReleaseID("", run) }
 // sameSubject reports whether two changes are both of the run section, or both of one secret. The later replaces the earlier.
 func sameSubject(a, b *api.SettingsChange) bool { return a.Secret.GetName() == b.Secret.GetName() }
 
-// enqueue adds a change. An earlier one with the same subject is forgotten, unless hosts have it or are getting it.
+// enqueue adds a change. An earlier one with the same subject is forgotten, unless hosts have it, are getting it, or are to get it first.
 func (s *State) enqueue(svc *Service, cmd *api.Command, change *api.SettingsChange) {
 	change.Revision, change.Author, change.Made, change.Held = svc.SettingsRevision, cmd.By, s.data.Now, !cmd.RollOut
 	svc.Changes = append(slices.DeleteFunc(svc.Changes, func(old *api.SettingsChange) bool {
-		return sameSubject(old, change) && old.State != api.SettingsChange_STATE_SHIPPED && !svc.carrying(old)
+		return sameSubject(old, change) && old.State != api.SettingsChange_STATE_SHIPPED && !svc.carrying(old) && !goesBefore(old, change)
 	}), change)
+}
+
+func isHeld(change *api.SettingsChange) bool {
+	return change.Held && change.State == api.SettingsChange_STATE_WAITING
+}
+
+// goesBefore reports whether a change is to roll out by itself, while a later one waits for a build.
+func goesBefore(earlier, later *api.SettingsChange) bool {
+	return earlier.State == api.SettingsChange_STATE_WAITING && !earlier.Held && isHeld(later)
 }
 
 func (svc *Service) carrying(change *api.SettingsChange) bool {
@@ -61,9 +70,9 @@ func (svc *Service) SettingsRejectedWith() string {
 	return ""
 }
 
-// waitingChanges returns the changes that go out with the next build, oldest first.
-func (svc *Service) waitingChanges() (waiting []*api.SettingsChange) {
-	for _, change := range svc.Changes {
+// newestWaiting returns those of some changes that wait, and that no later one has replaced, oldest first.
+func newestWaiting(changes []*api.SettingsChange) (waiting []*api.SettingsChange) {
+	for _, change := range changes {
 		if change.State != api.SettingsChange_STATE_REJECTED {
 			waiting = slices.DeleteFunc(waiting, func(old *api.SettingsChange) bool { return sameSubject(old, change) })
 		}
@@ -74,10 +83,31 @@ func (svc *Service) waitingChanges() (waiting []*api.SettingsChange) {
 	return waiting
 }
 
+// mayGoTogether returns some changes without the secrets that they would take to hosts which have been shut out. Those wait for the newest file.
+func (svc *Service) mayGoTogether(changes ...*api.SettingsChange) []*api.SettingsChange {
+	run := svc.provenSettings()
+	for _, change := range changes {
+		run = cmp.Or(change.Run, run)
+	}
+	return slices.DeleteFunc(slices.Clone(changes), func(change *api.SettingsChange) bool {
+		return change.Secret != nil && versionIn(run, change.Secret.Name).GetId() != change.Secret.Id && svc.shutsOut(run, nil, change.Secret.Name)
+	})
+}
+
+// waitingChanges returns the changes that go out with the next build, oldest first.
+func (svc *Service) waitingChanges() []*api.SettingsChange {
+	return svc.mayGoTogether(newestWaiting(svc.Changes)...)
+}
+
+// unheldChanges returns the changes that need no build, oldest first.
+func (svc *Service) unheldChanges() []*api.SettingsChange {
+	return svc.mayGoTogether(newestWaiting(slices.DeleteFunc(slices.Clone(svc.Changes), isHeld))...)
+}
+
 // DueChanges returns the changes that are to roll out by themselves now, on the stable build. They go together, unless they
 // have failed together.
 func (svc *Service) DueChanges() []*api.SettingsChange {
-	due := slices.DeleteFunc(svc.waitingChanges(), (*api.SettingsChange).GetHeld)
+	due := svc.unheldChanges()
 	if i := slices.IndexFunc(due, func(change *api.SettingsChange) bool { return change.Alone && svc.alters(change) }); i >= 0 {
 		return due[i : i+1]
 	}
@@ -87,9 +117,9 @@ func (svc *Service) DueChanges() []*api.SettingsChange {
 	return due
 }
 
-// alters reports whether some changes would make a difference to the stable release.
+// alters reports whether some changes, without any others, would make a difference to the stable release.
 func (svc *Service) alters(changes ...*api.SettingsChange) bool {
-	return len(changes) > 0 && svc.Stable() != nil && !proto.Equal(svc.Stable().Run, svc.settingsWith(changes))
+	return len(changes) > 0 && svc.Stable() != nil && !proto.Equal(svc.Stable().Run, svc.settingsWith(svc.mayGoTogether(changes...)))
 }
 
 // provenSettings returns the settings of the stable release. If every release has been withdrawn, and a rejected change must stay
@@ -121,6 +151,7 @@ func (svc *Service) settingsWith(changes []*api.SettingsChange) *api.Run {
 		for i, newest := range versions {
 			versions[i] = cmp.Or(svc.usableVersion(newest), newest)
 		}
+		versions = slices.DeleteFunc(versions, func(newest *api.SecretRef) bool { return svc.shutsOut(change.Run, nil, newest.Name) })
 		versions = append(versions, fleet.SecretRefs(run)...)
 		if change.Run != nil {
 			run = change.Run
@@ -179,7 +210,15 @@ func (svc *Service) PendingSettings() *api.PendingSettings {
 	}
 	pending := &api.PendingSettings{
 		Revision: svc.SettingsRevision, Changes: fleet.ChangedSettings(newest.Run, svc.next), Rejected: fleet.ChangedSettings(svc.next, svc.Spec.Run),
-		RollOut: slices.ContainsFunc(svc.waitingChanges(), func(c *api.SettingsChange) bool { return !c.Held && !svc.carrying(c) && svc.alters(c) }),
+	}
+	for _, change := range svc.unheldChanges() {
+		pending.RollOut = pending.RollOut || !svc.carrying(change) && svc.alters(change)
+		pending.DueRevision = max(pending.DueRevision, change.Revision)
+	}
+	for _, change := range newestWaiting(svc.Changes) {
+		if change.Secret != nil && !slices.Contains(svc.unheldChanges(), change) && (!change.Held || !slices.Contains(svc.waitingChanges(), change)) {
+			pending.WithheldSecrets = append(pending.WithheldSecrets, change.Secret.Name)
+		}
 	}
 	pending.Frozen = svc.FrozenBecause != ""
 	for _, change := range svc.Changes {
@@ -245,11 +284,21 @@ func (svc *Service) rejectChanges(changes []*api.SettingsChange, r *api.Rollout,
 			continue
 		}
 		change.State, change.Rollout = api.SettingsChange_STATE_REJECTED, r.Id
-		// A file that was applied meanwhile goes too if it has all of what has failed, or any of what an operator objects to.
-		if latest := svc.latestApplied(); change.Run != nil && latest != change {
-			if kept, of := keptChanges(r.Previous.GetRun(), r.Release.Run, latest.Run); kept > 0 && (kept == of || byOperator) {
-				latest.State, latest.Rollout = api.SettingsChange_STATE_REJECTED, r.Id
-			}
+		if change.Run != nil {
+			svc.rejectFilesWith(r.Previous.GetRun(), r, byOperator)
+		}
+	}
+}
+
+// rejectFilesWith rejects the other files that could yet go out, if they have all of what a rollout changed in some settings, or any of
+// what an operator objects to.
+func (svc *Service) rejectFilesWith(before *api.Run, r *api.Rollout, byOperator bool) {
+	for _, file := range svc.Changes {
+		if file.Run == nil || file.State != api.SettingsChange_STATE_WAITING && file != svc.latestApplied() {
+			continue
+		}
+		if kept, of := keptChanges(before, r.Release.Run, file.Run); kept > 0 && (kept == of || byOperator) {
+			file.State, file.Rollout = api.SettingsChange_STATE_REJECTED, r.Id
 		}
 	}
 }

@@ -1,9 +1,7 @@
 package state
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -28,41 +26,6 @@ func (svc *Service) Good() []*api.Release { return svc.goodIn(0) }
 
 // StableIn returns the release that a stage runs between rollouts, or nil.
 func (svc *Service) StableIn(stage int) *api.Release { return at(svc.goodIn(stage), 0) }
-
-// fallbackIn returns the newest good release of a stage that differs from its stable one, or nil.
-func (svc *Service) fallbackIn(stage int) *api.Release {
-	good := svc.goodIn(stage)
-	return at(good, slices.IndexFunc(good, func(r *api.Release) bool { return r.Id != good[0].Id }))
-}
-
-// safeFallbackIn returns the fallback that a goal may name. Hosts go there by themselves, so it must not bring back a reverted commit.
-func (svc *Service) safeFallbackIn(stage int) *api.Release {
-	if r := svc.fallbackIn(stage); !slices.Contains(svc.Stages[stage].Reverted, r.GetSequence()) {
-		return r
-	}
-	return nil
-}
-
-// olderGoodIn returns the ids of the good releases that come after the fallback of hosts which are to run the given release. It names those
-// that the stage would keep if that release succeeded, so that a success takes none away. Like a fallback, none has a reverted commit.
-// After those come the still older ones that hosts have asked for: see oldreleases.go.
-func (svc *Service) olderGoodIn(stage int, assigned *api.Release) (ids []string) {
-	seen := []string{assigned.GetId()}
-	for _, r := range svc.goodIn(stage) {
-		if slices.Contains(seen, r.Id) || len(seen) == keptGoodReleases {
-			continue
-		}
-		if seen = append(seen, r.Id); len(seen) > 2 && !slices.Contains(svc.Stages[stage].Reverted, r.Sequence) {
-			ids = append(ids, r.Id)
-		}
-	}
-	for _, r := range svc.Stages[stage].Named {
-		if !slices.Contains(seen, r.Id) {
-			ids = append(ids, r.Id)
-		}
-	}
-	return ids
-}
 
 // withRevertedCommits returns the sequences of those releases that have a commit, and lack the later one that reverts it.
 func (svc *Service) withRevertedCommits(releases []*api.Release) (sequences []uint64) {
@@ -237,9 +200,10 @@ func (svc *Service) setStages(next []*api.RolloutStage) {
 
 // stageAssignment gives some of a stage's hosts its stable release.
 func (svc *Service) stageAssignment(stage int, hosts []byte) *api.Assignment {
+	stable, fallback := svc.StableIn(stage), svc.safeFallbackIn(stage)
 	return &api.Assignment{
 		Hosts: hosts, Group: svc.StageGroup(stage), Good: svc.goodIfAhead(stage),
-		Release: svc.StableIn(stage), Fallback: svc.safeFallbackIn(stage), OlderGood: svc.olderGoodIn(stage, svc.StableIn(stage)),
+		Release: stable, Fallback: fallback, OlderGood: svc.olderGoodIn(stage, stable, fallback),
 	}
 }
 
@@ -255,7 +219,7 @@ func (svc *Service) goodIfAhead(stage int) *api.GoodReleases {
 func (svc *Service) waveAssignment(r *api.Rollout) *api.Assignment {
 	stage := int(r.StageIndex)
 	a := svc.stageAssignment(stage, svc.WaveHosts)
-	a.Release, a.Fallback, a.OlderGood = r.Release, svc.StableIn(stage), svc.olderGoodIn(stage, r.Release)
+	a.Release, a.Fallback, a.OlderGood = r.Release, svc.StableIn(stage), svc.olderGoodIn(stage, r.Release, svc.StableIn(stage))
 	if InLastWave(r) && stage < svc.lastStage() {
 		a.Hosts = svc.Stages[stage].Hosts
 	} else {
@@ -356,79 +320,6 @@ func (svc *Service) Rollout(id string) *api.Rollout {
 	return at(svc.Rollouts, slices.IndexFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == id }))
 }
 
-func (s *State) approve(svc *Service, by string, req *api.ApproveRequest) (*api.Rollout, error) {
-	stage, w, err := svc.findUnapproved(req)
-	if err != nil {
-		return nil, err
-	}
-	w.ApprovedBy, w.ApprovedDespite = by, strings.Join(svc.obsoleteBecause(stage, w.Release), "; ")
-	s.record(by, "approved %s%s of %s for stage %s%s", fleet.DescribeRelease(w.Release, svc.StableIn(stage)),
-		suffix(", of commit ", fleet.Short(w.Release.Commit)), svc.Name(), svc.Spec.Stages[stage].Name, suffix(": ", req.Reason))
-	return cmp.Or(svc.Rollout(w.Release.Rollout), svc.Latest()), nil
-}
-
-// findUnapproved returns the waiting release that an approval is about, and the stage that it is waiting for.
-func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *api.WaitingRelease, err error) {
-	if _, err := svc.stageNamed(req.Stage); err != nil && req.Stage != "" {
-		return 0, nil, err
-	}
-	var commit *api.Commit
-	if req.Commit != "" {
-		if commit, err = svc.FindCommit(req.Commit); err != nil {
-			return 0, nil, err
-		}
-	}
-	for i, gate := range svc.Stages {
-		w := at(gate.Waiting, slices.IndexFunc(gate.Waiting, func(w *api.WaitingRelease) bool {
-			needed := svc.NeedsApproval(i, w)
-			if svc.Obsolete(i, w) != "" {
-				needed = req.Build != ""
-			}
-			// To name a build is to say nothing about new settings that follow it.
-			needed = needed && (req.Build == "" || req.Rollout != "" || !svc.onlyChangesSettings(i, w))
-			return needed && (commit == nil || svc.madeToShip(w.Release, commit)) &&
-				strings.HasPrefix(w.Release.Build, req.Build) && strings.HasPrefix(w.Release.Rollout, req.Rollout)
-		}))
-		switch name := at(svc.Spec.Stages, i).GetName(); {
-		case w == nil || req.Stage != "" && req.Stage != name:
-		case found != nil:
-			return 0, nil, reject(Conflict, "stages %s and %s of %s both wait for an approval: choose one with --stage",
-				svc.Spec.Stages[stage].Name, name, svc.Name())
-		default:
-			stage, found = i, w
-		}
-	}
-	if found == nil && commit != nil {
-		return 0, nil, reject(Conflict, "the release that shipped commit %[1]s is not waiting for an approval, so nothing was approved: "+
-			"see `fleetwave where %[1]s`, and name any other release with --build", fleet.Short(commit.Id))
-	}
-	if found == nil && req.Build != "" {
-		return 0, nil, reject(Conflict, "no such release of %[1]s is waiting for an approval: see `fleetwave status %[1]s`, "+
-			"and approve new settings without --build", svc.Name())
-	}
-	if found == nil {
-		return 0, nil, reject(Conflict, "no such release of %[1]s is waiting for an approval: see `fleetwave status %[1]s`", svc.Name())
-	}
-	return stage, found, nil
-}
-
-// onlyChangesSettings reports whether a waiting release is a rollout of new settings, on a build that its stage runs or is about to get.
-func (svc *Service) onlyChangesSettings(stage int, w *api.WaitingRelease) bool {
-	ahead := func(other *api.WaitingRelease) bool {
-		return other.Release.Build == w.Release.Build && other.Release.Sequence < w.Release.Sequence && svc.Obsolete(stage, other) == ""
-	}
-	return (svc.StableIn(stage).GetBuild() == w.Release.Build || slices.ContainsFunc(svc.Stages[stage].Waiting, ahead)) &&
-		slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Release.Sequence == w.Release.Sequence && r.SettingsOnly })
-}
-
-// madeToShip reports whether a release is the one that first brought a commit to the first stage, or was shipped as that commit since.
-// Every later release has the commit too, but it is not what somebody who names the commit has tested.
-func (svc *Service) madeToShip(release *api.Release, c *api.Commit) bool {
-	return slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
-		return r.Release.Sequence == release.Sequence && (r.Id == c.ShippedIn || r.ToSeq == c.Seq)
-	})
-}
-
 // dropReleases takes some releases out of every stage, and away from every gate.
 func (svc *Service) dropReleases(drop func(*api.Release) bool) {
 	svc.Aged = slices.DeleteFunc(svc.Aged, func(a *api.AgedRelease) bool { return drop(a.Release) })
@@ -439,13 +330,14 @@ func (svc *Service) dropReleases(drop func(*api.Release) bool) {
 	}
 }
 
-// trimGoodReleases applies the retention policy to every stage. A stage keeps the newest success of each of its last few releases, and
-// whatever the later stages have or wait for. So the first stage's list has every success that the service may still run.
+// trimGoodReleases applies the retention policy to every stage. A stage keeps the newest success of each of its last few releases, an
+// earlier build, and whatever the later stages have or wait for. So the first stage's list has every success that the service may still run.
 func (svc *Service) trimGoodReleases() {
 	neededLater := map[uint64]bool{}
 	for _, stage := range slices.Backward(svc.Stages) {
 		var kept []*api.Release
 		ids, codes := map[string]bool{}, map[string]bool{}
+		earlierBuild := newestOtherBuild(stage.Good)
 		for _, r := range stage.Good {
 			code := r.Id
 			if len(stage.Good) > keptGoodReleases {
@@ -453,7 +345,7 @@ func (svc *Service) trimGoodReleases() {
 			}
 			recent := !ids[r.Id] && len(ids) < keptGoodReleases
 			recentCode := !codes[code] && len(codes) < keptGoodReleases // New secrets must not push the way back out.
-			if neededLater[r.Sequence] || recent || recentCode {
+			if neededLater[r.Sequence] || recent || recentCode || r == earlierBuild {
 				kept, ids[r.Id], codes[code], neededLater[r.Sequence] = append(kept, r), true, true, true
 			}
 		}

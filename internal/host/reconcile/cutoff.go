@@ -70,7 +70,7 @@ func (p *permits) lastGood() (best *api.Release) {
 	if !p.memory.HasStarted {
 		return nil
 	}
-	for _, r := range p.good() {
+	for _, r := range p.goodToReturnTo() {
 		switch held := p.Holding(r.Build); {
 		case held.Scanning:
 			return best
@@ -83,6 +83,17 @@ func (p *permits) lastGood() (best *api.Release) {
 		}
 	}
 	return best
+}
+
+// goodToReturnTo leaves out the good releases that have other data, another user or port, or an older secret, than a newer one that has
+// run here.
+func (p *permits) goodToReturnTo() []*api.Release {
+	good := p.good()
+	ran := first(func(r *api.Release) bool { return p.record(r).GetStarted() }, good...)
+	return slices.DeleteFunc(good, func(r *api.Release) bool {
+		// An order can give a release a newer secret, which this host may have yet to get.
+		return r.Sequence < ran.GetSequence() && (fleet.Moved(ran.Run, r.Run) != "" || fleet.HasOlderSecret(r.Run, ran.Run) && p.secretTrouble(ran) == nil)
+	})
 }
 
 // mayHaveLastGood is true also while a good build is being scanned, so that the wait for a permit does not come on top of the scan.

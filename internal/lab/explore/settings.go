@@ -87,6 +87,8 @@ func (p *people) repairSettings() {
 type change struct {
 	// held says that it is to wait for the next build.
 	held bool
+	// dueFirst says that it is the newest file that was not held. Held ones do not take its place on the stable build.
+	dueFirst bool
 	// undone says that a rollout which brought it to some hosts was undone, and rejected that it was the only change in a rollout
 	// that has been shown to have failed.
 	undone, rejected bool
@@ -97,7 +99,7 @@ type change struct {
 // noteChange follows the commit of an order that may change the settings.
 func (c *checker) noteChange(cmd *api.Command) {
 	if spec := cmd.GetApplyService(); spec != nil {
-		c.noteMark(marksOf(spec.Run)[0], change{held: !cmd.RollOut})
+		c.noteMark(marksOf(spec.Run)[0], change{held: !cmd.RollOut, dueFirst: cmd.RollOut})
 	} else if secret := cmd.GetSetSecret(); secret != nil {
 		c.noteMark(secret.Id, change{})
 	}
@@ -127,6 +129,10 @@ func (c *checker) checkSecretRollback(cmd *api.Command) {
 func (c *checker) noteMark(mark string, fresh change) {
 	if _, repeated := c.changes[mark]; !repeated && c.w.has[Settings] {
 		c.w.counts[SettingsChanges]++
+		for earlier, known := range c.changes {
+			known.dueFirst = known.dueFirst && !fresh.dueFirst
+			c.changes[earlier] = known
+		}
 		c.changes[mark] = fresh
 	}
 }
@@ -171,8 +177,9 @@ func (c *checker) checkChanges(r *api.Rollout) {
 		succeeded := slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
 			return r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && slices.Contains(marksOf(r.Release.Run), mark)
 		})
+		goesFirst := c.changes[mark].dueFirst && (r.Release.Build == r.Previous.GetBuild() || c.changes[marksOf(svc.Spec.Run)[0]].undone)
 		switch known := c.changes[mark]; {
-		case !succeeded && !slices.Contains(marksOf(svc.Spec.Run), mark):
+		case !succeeded && !goesFirst && !slices.Contains(marksOf(svc.Spec.Run), mark):
 			c.w.violate("P5", "rollout %s brings the settings %s, which were replaced before they had succeeded", r.Id, mark)
 		case known.rejected:
 			c.w.violate("P5", "rollout %s brings back the settings %s, which were rejected and have not been made again", r.Id, mark)

@@ -58,14 +58,18 @@ func (s *rollback) act(ctx context.Context) {
 	s.thaw(ctx)
 }
 
-// followsARollback reports whether the last rollout to end was rolled back or withdrawn. Nothing else is a reason to refuse an order
-// for not naming its rollout.
+// followsARollback reports whether the last rollout to end was rolled back or withdrawn, or another was within two minutes of the
+// newest one's start. Nothing else is a reason to refuse an order for not naming its rollout.
 func (s *rollback) followsARollback(ctx context.Context) (follows bool) {
 	testbed.Await(ctx, func() bool {
 		found, err := s.API.ListRollouts(ctx, &api.ListRolloutsRequest{Service: s.service.Name})
 		newestFirst := found.GetRollouts()
-		if i := slices.IndexFunc(newestFirst, func(r *api.Rollout) bool { return r.Ending != nil }); i >= 0 {
-			follows = newestFirst[i].Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK || newestFirst[i].Withdrawal != nil
+		lastToEnd := slices.IndexFunc(newestFirst, func(r *api.Rollout) bool { return r.Ending != nil })
+		for i, r := range newestFirst {
+			if r.Ending.GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK || r.Withdrawal != nil {
+				sinceMs := newestFirst[0].Accepted.FleetMs - cmp.Or(r.Withdrawal.GetCommitted(), r.Ending.Ended).GetFleetMs()
+				follows = follows || i == lastToEnd || sinceMs < 2*time.Minute.Milliseconds()
+			}
 		}
 		return err == nil
 	})

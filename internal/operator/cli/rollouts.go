@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 func (a *app) historyCommand() *cobra.Command {
@@ -151,7 +155,7 @@ func (a *app) rollbackCommand() *cobra.Command {
 				return orderError(err, key)
 			}
 			return a.show(r, func() {
-				if now := a.fetchService(ctx, r.Service); request.Secret == "" {
+				if now := a.fetchOutcome(ctx, r.Service); request.Secret == "" {
 					a.printUndone(r, now)
 				} else {
 					back := versionOf(now.GetGoal().GetStable(), request.Secret)
@@ -192,6 +196,21 @@ func (a *app) fetchService(ctx context.Context, service string) (found *api.GetS
 	return found
 }
 
+// outcomeTimeout is long enough for an election, which may come just after an order.
+const outcomeTimeout = 20 * time.Second
+
+// fetchOutcome is fetchService after an order whose answer does not tell all that it did.
+func (a *app) fetchOutcome(ctx context.Context, service string) *api.GetServiceResponse {
+	ctx, cancel := context.WithTimeout(ctx, outcomeTimeout)
+	defer cancel()
+	for {
+		found, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service})
+		if connect.CodeOf(err) != connect.CodeUnavailable || !wait.Sleep(ctx, settingsPoll) {
+			return found
+		}
+	}
+}
+
 func (a *app) printUndone(r *api.Rollout, now *api.GetServiceResponse) {
 	// A release that succeeded twice in a row is its own predecessor, so only the goal says where the first stage is going.
 	back := r.Previous
@@ -202,7 +221,10 @@ func (a *app) printUndone(r *api.Rollout, now *api.GetServiceResponse) {
 	switch returning := describeReturn(back, r.Release); {
 	case onlySettings:
 		a.printf("Undid rollout %s%s, which changed only the settings. Hosts are returning to %s.", r.Id, inStage(r), returning)
-		a.printf("If the build is bad too, run `fleetwave rollback %s --rollout %s`.", r.Service, back.Rollout)
+		earlier := now.GetEarlierReleases()
+		if i := slices.IndexFunc(earlier, func(e *api.Release) bool { return e.Build != back.Build }); i >= 0 {
+			a.printf("If the build is bad too, run `fleetwave rollback %s --to %s`.", r.Service, earlier[i].Rollout)
+		}
 	case r.Withdrawal != nil:
 		a.printf("Withdrew %s, from rollout %s%s. Hosts are returning to %s.", describeRelease(r.Release), r.Id, inStage(r), returning)
 	default:
@@ -227,7 +249,9 @@ func (a *app) printUndone(r *api.Rollout, now *api.GetServiceResponse) {
 
 // printIfFrozen says how to restart the train, because the operator may not know that their order has frozen it.
 func (a *app) printIfFrozen(now *api.GetServiceResponse) {
-	if now.GetFrozenBecause() != "" {
+	if now == nil {
+		a.printf("The service's state could not be read afterwards. If it has a source, it may be frozen now: see `fleetwave status`.")
+	} else if now.GetFrozenBecause() != "" {
 		a.printf("%s is frozen, so that no commit brings the fault back. Once it is fixed, run `fleetwave thaw %[1]s`.",
 			now.Service.GetName())
 	}
@@ -278,7 +302,7 @@ func (a *app) steerCommands() []*cobra.Command {
 			return a.show(r, func() {
 				a.printf(outcome, r.Id)
 				if action == api.SteerRequest_ACTION_ABORT {
-					a.printIfFrozen(a.fetchService(ctx, r.Service))
+					a.printIfFrozen(a.fetchOutcome(ctx, r.Service))
 				}
 			})
 		})

@@ -26,12 +26,14 @@ func holdFlag(c *cobra.Command, hold *bool) {
 func (a *app) printOutlook(service string, pending *api.PendingSettings) {
 	switch {
 	case pending == nil:
-	case pending.RollOut && pending.Frozen:
-		a.printf("%s is frozen. Revision %d of the settings will roll out after `fleetwave thaw %[1]s`, or with a `ship`.", service, pending.Revision)
-	case pending.RollOut:
-		a.printf("Revision %d of the settings will roll out by itself: follow it with `fleetwave watch %s --revision %[1]d`.", pending.Revision, service)
-	default:
+	case !pending.RollOut || len(pending.WithheldSecrets) > 0:
 		a.printf("%s has %s.", service, describePending(pending))
+	case pending.DueRevision != 0 && pending.DueRevision < pending.Revision:
+		a.printf("Revision %d of the settings waits for the next build. Revision %d does not, and may roll out first.", pending.Revision, pending.DueRevision)
+	case pending.Frozen:
+		a.printf("%s is frozen. Revision %d of the settings will roll out after `fleetwave thaw %[1]s`, or with a `ship`.", service, pending.Revision)
+	default:
+		a.printf("Revision %d of the settings will roll out by itself: follow it with `fleetwave watch %s --revision %[1]d`.", pending.Revision, service)
 	}
 }
 

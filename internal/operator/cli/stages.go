@@ -27,6 +27,7 @@ func (a *app) approveCommand() *cobra.Command {
 	c.Flags().StringVar(&request.Stage, "stage", "", "the `stage` to be entered, if more than one is waiting")
 	c.Flags().StringVar(&request.Build, "build", "", "approve only this `build`")
 	c.Flags().StringVar(&request.Commit, "commit", "", "approve only the release that shipped this `commit`")
+	c.Flags().StringVar(&request.Rollout, "rollout", "", "approve only the release that this `rollout` took through the stage before")
 	return a.onService(c)
 }
 

@@ -1,0 +1,109 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file finds the one waiting release that an approval is about.
+
+func (s *State) approve(svc *Service, by string, req *api.ApproveRequest) (*api.Rollout, error) {
+	stage, w, err := svc.findUnapproved(req)
+	if err != nil {
+		return nil, err
+	}
+	if other := s.justApproved(svc, stage, w); other != nil && req.Build+req.Commit+req.Rollout == "" {
+		return nil, reject(Conflict, "an older release has been approved already, of build %s, so an approval now would be for %s: "+
+			"to give that on purpose, run `fleetwave approve %s --rollout %s`",
+			fleet.Short(other.Build), fleet.DescribeRelease(w.Release, other), svc.Name(), w.Release.Rollout)
+	}
+	w.ApprovedBy, w.ApprovedDespite = by, strings.Join(svc.obsoleteBecause(stage, w.Release), "; ")
+	s.record(by, "approved %s%s of %s for stage %s%s", fleet.DescribeRelease(w.Release, svc.StableIn(stage)),
+		suffix(", of commit ", fleet.Short(w.Release.Commit)), svc.Name(), svc.Spec.Stages[stage].Name, suffix(": ", req.Reason))
+	return cmp.Or(svc.Rollout(w.Release.Rollout), svc.Latest()), nil
+}
+
+// justApproved returns an approved release that somebody who names none may mean in place of w, or nil. It is still at the gate, or has
+// only just passed it while w was waiting behind it.
+func (s *State) justApproved(svc *Service, stage int, w *api.WaitingRelease) *api.Release {
+	for _, other := range svc.Stages[stage].Waiting {
+		if other.ApprovedBy != "" && other.Release.Sequence < w.Release.Sequence && svc.Obsolete(stage, other) == "" {
+			return other.Release
+		}
+	}
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if r.Accepted.FleetMs < w.Since.FleetMs || s.now() >= fleet.Millis(r.Accepted.FleetMs)+mayBeUnseenFor || r.Id == w.Release.Rollout {
+			break
+		}
+		if int(r.StageIndex) == stage && r.ApprovedBy != "" {
+			return r.Release
+		}
+	}
+	return nil
+}
+
+// findUnapproved returns the waiting release that an approval is about, and the stage that it is waiting for.
+func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *api.WaitingRelease, err error) {
+	if _, err := svc.stageNamed(req.Stage); err != nil && req.Stage != "" {
+		return 0, nil, err
+	}
+	var commit *api.Commit
+	if req.Commit != "" {
+		if commit, err = svc.FindCommit(req.Commit); err != nil {
+			return 0, nil, err
+		}
+	}
+	for i, gate := range svc.Stages {
+		w := at(gate.Waiting, slices.IndexFunc(gate.Waiting, func(w *api.WaitingRelease) bool {
+			needed := svc.NeedsApproval(i, w)
+			if svc.Obsolete(i, w) != "" {
+				needed = req.Build != ""
+			}
+			// To name a build is to say nothing about new settings that follow it.
+			needed = needed && (req.Build == "" || req.Rollout != "" || !svc.onlyChangesSettings(i, w))
+			return needed && (commit == nil || svc.madeToShip(w.Release, commit)) &&
+				strings.HasPrefix(w.Release.Build, req.Build) && strings.HasPrefix(w.Release.Rollout, req.Rollout)
+		}))
+		switch name := at(svc.Spec.Stages, i).GetName(); {
+		case w == nil || req.Stage != "" && req.Stage != name:
+		case found != nil:
+			return 0, nil, reject(Conflict, "stages %s and %s of %s both wait for an approval: choose one with --stage",
+				svc.Spec.Stages[stage].Name, name, svc.Name())
+		default:
+			stage, found = i, w
+		}
+	}
+	if found == nil && commit != nil {
+		return 0, nil, reject(Conflict, "the release that shipped commit %[1]s is not waiting for an approval, so nothing was approved: "+
+			"see `fleetwave where %[1]s`, and name any other release with --build", fleet.Short(commit.Id))
+	}
+	if found == nil && req.Build != "" {
+		return 0, nil, reject(Conflict, "no such release of %[1]s is waiting for an approval: see `fleetwave status %[1]s`, "+
+			"and approve new settings without --build", svc.Name())
+	}
+	if found == nil {
+		return 0, nil, reject(Conflict, "no such release of %[1]s is waiting for an approval: see `fleetwave status %[1]s`", svc.Name())
+	}
+	return stage, found, nil
+}
+
+// onlyChangesSettings reports whether a waiting release has new settings, on a build that its stage runs or is about to get.
+func (svc *Service) onlyChangesSettings(stage int, w *api.WaitingRelease) bool {
+	otherSettings := func(r *api.Release) bool { return r.GetBuild() == w.Release.Build && r.Id != w.Release.Id }
+	return otherSettings(svc.StableIn(stage)) || slices.ContainsFunc(svc.Stages[stage].Waiting, func(ahead *api.WaitingRelease) bool {
+		return otherSettings(ahead.Release) && ahead.Release.Sequence < w.Release.Sequence && svc.Obsolete(stage, ahead) == ""
+	})
+}
+
+// madeToShip reports whether a release has the build and settings with which a commit first succeeded in the first stage. Later releases have
+// the commit too, and it may even be their newest, but they are not what somebody who names the commit has tested.
+func (svc *Service) madeToShip(release *api.Release, c *api.Commit) bool {
+	first := at(svc.Rollouts, slices.IndexFunc(svc.Rollouts, func(r *api.Rollout) bool {
+		return r.Id == c.ShippedIn || c.ShippedIn == "" && r.ToSeq == c.Seq && !isUndone(r)
+	}))
+	return first != nil && (first.Release.Sequence == release.Sequence || first.Release.Id == release.Id)
+}

@@ -1,0 +1,47 @@
+package state_test
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+)
+
+func TestAnOlderCopyWithAChangeOfItsOwnTakesNothingBackInThatSection(t *testing.T) {
+	for key, edits := range map[string][2]func(*api.Service){
+		"stages.s1.approval": {
+			func(s *api.Service) { s.Stages[1].Approval = true },
+			func(s *api.Service) { s.Stages[1].SoakMs = 1000 },
+		},
+		"run.health.failures": {
+			func(s *api.Service) { s.Run.Health.Failures = 9 },
+			func(s *api.Service) { s.Run.Health.StartTimeoutMs = 33_000 },
+		},
+		"notify": {
+			func(s *api.Service) { s.Notify = append(s.Notify, "https://chat/password") },
+			func(s *api.Service) { s.Notify = append(s.Notify, "https://pager/") },
+		},
+	} {
+		t.Run(key, func(t *testing.T) {
+			l := New(t, 3, nil)
+			inStages(l, 2)
+			original := l.Svc().Spec
+			apply := func(by string, edits ...func(*api.Service)) *api.Command {
+				spec := proto.CloneOf(original)
+				for _, edit := range edits {
+					edit(spec)
+				}
+				return &api.Command{By: by, KeepOthersChanges: true, Kind: &api.Command_ApplyService{ApplyService: spec}}
+			}
+			l.Must(apply("ann", edits[0]))
+			rejected(l, apply("bob", edits[1]), key+", changed by ann")
+			if err := l.Do(apply("bob", edits[1])).Err; strings.Contains(err.Error(), "password") {
+				t.Errorf("the refusal is %v", err)
+			}
+			l.Must(apply("bob", edits[:]...))
+		})
+	}
+}

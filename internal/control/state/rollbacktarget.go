@@ -1,0 +1,125 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file finds the one rollout that an operator's rollback is about. See journal/bugs/OR1-two-rollbacks-at-once.md.
+
+// mayBeUnseenFor is how long after a rollback or an approval somebody may give the same order without knowing of it.
+const mayBeUnseenFor = 2 * time.Minute
+
+// MeantByRollback returns the rollout to which a rollback that names none is pinned when it arrives. It is nil only if there is none to undo.
+// If the operator may have in mind one that has been undone already, it is that one, so that the order is refused.
+func (svc *Service) MeantByRollback(by, stage string, now time.Duration) *api.Rollout {
+	var newest *api.Rollout
+	shippedSince := false
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if stage != "" && r.Stage != stage {
+			continue
+		}
+		newest = cmp.Or(newest, r)
+		if isUndone(r) && (r == newest || r.Ending.Cause != api.Cause_CAUSE_OVERTAKEN) {
+			undoneMs := cmp.Or(r.Withdrawal.GetCommitted(), r.Ending.Ended).FleetMs
+			// Whoever ships after a rollout has failed knows of the failure. An operator's rollback may be a colleague's, under the same name.
+			seen := shippedSince && r.Withdrawal == nil && r.Ending.Cause != api.Cause_CAUSE_OPERATOR
+			nothingSince := r == newest || undoneMs > newest.Accepted.FleetMs && newest.Ending != nil
+			if nothingSince || !seen && now < fleet.Millis(undoneMs)+mayBeUnseenFor {
+				return r
+			}
+		}
+		shippedSince = shippedSince || r.OrderedBy == by && r.ChosenBecause == "" && !r.SettingsOnly
+	}
+	usual, _ := svc.inForce(stage)
+	return usual
+}
+
+// inForce returns the running rollout, or else that of the stable release, or nil. If a stage is named, only its rollouts count.
+func (svc *Service) inForce(stageName string) (r *api.Rollout, err error) {
+	stage := 0
+	if stageName != "" {
+		if stage, err = svc.stageNamed(stageName); err != nil {
+			return nil, err
+		}
+	}
+	if r := svc.Running(); r != nil && (stageName == "" || int(r.StageIndex) == stage) {
+		return r, nil
+	}
+	return svc.Rollout(svc.StableIn(stage).GetRollout()), nil
+}
+
+// rolloutToUndo returns the rollout that an operator's rollback is about: the one that it names, or else the one in force.
+func (s *State) rolloutToUndo(svc *Service, req *api.RollbackRequest, pinned bool) (*api.Rollout, error) {
+	usual, err := svc.inForce(req.Stage)
+	if err != nil {
+		return nil, err
+	}
+	if usual == nil || pinned && req.Rollout == "" {
+		return nil, reject(Conflict, "%s has no rollout to undo: ship the build that you want", svc.Name())
+	}
+	usual = svc.pastRepeat(usual)
+	owner, named, _ := s.FindRollout(req.Rollout)
+	switch {
+	case req.Rollout == "":
+		return usual, nil
+	case owner != svc:
+		return nil, reject(NotFound, "%[1]s has no rollout %[2]s: see `fleetwave history %[1]s`", svc.Name(), req.Rollout)
+	case named == svc.Running():
+		return svc.pastRepeat(named), nil
+	case isUndone(named):
+		stopOnly := ""
+		if req.StopFirst {
+			stopOnly = ". Only to stop the programs of the former, add --rollout " + named.Id
+		}
+		return nil, reject(Conflict, "rollout %s has been rolled back already, so a rollback now would undo rollout %s, of %s: "+
+			"to do that on purpose, run `fleetwave rollback %s --rollout %[2]s`%[5]s",
+			named.Id, usual.Id, fleet.DescribeRelease(usual.Release, usual.Previous), svc.Name(), stopOnly)
+	case svc.superseded(named.Release):
+		return nil, reject(Conflict, "a rollback now would undo rollout %s, not %s: see `fleetwave history %s`", usual.Id, named.Id, svc.Name())
+	}
+	if newer := svc.newerBuildInStage(named); newer != nil {
+		return nil, reject(Conflict, "a rollback now would undo rollout %[1]s, of build %[3]s, and not only %[2]s: "+
+			"to undo both, run `fleetwave rollback %[4]s --to %[5]s`",
+			newer.Rollout, named.Id, fleet.Short(newer.Build), svc.Name(), cmp.Or(svc.faultOf(named, true).before.GetRollout(), "ROLLOUT"))
+	}
+	return named, nil
+}
+
+// pastRepeat returns the stable release's rollout for a running one that only repeats it. To end that one alone would leave every host
+// on what the operator objects to.
+func (svc *Service) pastRepeat(r *api.Rollout) *api.Rollout {
+	if r != svc.Running() {
+		return r
+	}
+	if stable := svc.StableIn(int(r.StageIndex)); r.Release.Id == stable.GetId() {
+		return cmp.Or(svc.Rollout(stable.Rollout), r)
+	}
+	return r
+}
+
+// newerBuildInStage returns the release with another build that the stage of a success has run since, or is getting, or nil.
+// The rollback of mere settings only overtakes a running build, which may then go out without them.
+func (svc *Service) newerBuildInStage(success *api.Rollout) *api.Release {
+	stage := min(int(success.StageIndex), svc.lastStage())
+	releases := svc.goodIn(stage)
+	if r := svc.Running(); r != nil && int(r.StageIndex) == stage && svc.faultOf(success, true).newBuild {
+		releases = append([]*api.Release{r.Release}, releases...)
+	}
+	return at(releases, slices.IndexFunc(releases, func(r *api.Release) bool {
+		return r.Sequence > success.Release.Sequence && r.Build != success.Release.Build
+	}))
+}
+
+// superseded reports whether a release that has succeeded is no longer a good one, or every stage has gone on to other code.
+func (svc *Service) superseded(r *api.Release) bool {
+	last := svc.StableIn(svc.lastStage())
+	if brought := svc.broughtCode(svc.Rollout(last.GetRollout())); brought != nil {
+		last = brought.Release
+	}
+	return r.Sequence < last.GetSequence() || !slices.ContainsFunc(svc.Good(), func(good *api.Release) bool { return codeOf(good) == codeOf(r) })
+}

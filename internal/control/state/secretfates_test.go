@@ -1,0 +1,134 @@
+package state_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
+	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+)
+
+func holdSecret(l *Log, id string) {
+	cmd := setSecret("main", id)
+	cmd.RollOut = false
+	l.Must(cmd)
+}
+
+func abortOrder(rollout string) *api.Command {
+	return &api.Command{By: "ann", Kind: &api.Command_Steer{Steer: &api.SteerRequest{Rollout: rollout, Action: api.SteerRequest_ACTION_ABORT}}}
+}
+
+func TestHostsKeepTheSecretOfARolloutThatAnOperatorEnds(t *testing.T) {
+	for _, end := range []func(string) *api.Command{
+		func(string) *api.Command { return rollback() },
+		func(string) *api.Command { return rollbackBy(&api.RollbackRequest{To: BuildID("v1")}) },
+	} {
+		l := withPasswords(t)
+		holdSecret(l, "main-2")
+		l.Must(end(opened(l, "v2")))
+		wantRunning(l, "v1/main-2")
+		l.Must(rollbackBy(&api.RollbackRequest{Secret: "main"}))
+		wantRunning(l, "v1/main-1")
+	}
+}
+
+func TestASecretThatOnlyAnEarlyWaveHadGoesOnInWaves(t *testing.T) {
+	l := withPasswords(t)
+	if err := applyChanged(l, func(spec *api.Service) { spec.Policy.WavesPercent = []float64{30, 100} }); err != nil {
+		t.Fatal(err)
+	}
+	holdSecret(l, "main-2")
+	opened(l, "v2")
+	l.Must(rollback())
+	if wantRunning(l, "v1/main-1"); len(l.Svc().DueChanges()) != 1 {
+		t.Errorf("the changes are %v", l.Svc().Changes)
+	}
+}
+
+func TestAHeldSecretThatTheFirstStageKeepsGoesOnToTheOthers(t *testing.T) {
+	l := withPasswords(t)
+	inStages(l, 2)
+	shipped(l, "v2")
+	holdSecret(l, "main-2")
+	shipped(l, "v3")
+	l.Must(rollback())
+	l.Must(thawOf(true))
+	l.Must(succeed(settingsOpened(l), 3))
+	l.Must(succeed(entered(l, 1, l.Svc().Stable().Sequence), 3))
+	wantRunning(l, "v2/main-2", "v2/main-2")
+}
+
+func TestANewSecretNeverReachesAHostThatAFileHasShutOut(t *testing.T) {
+	onlyFor := func(regions ...string) func(*api.Run) {
+		return func(run *api.Run) {
+			run.Overrides = []*api.Override{{
+				Hosts:   &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: regions}}},
+				Secrets: map[string]*api.SecretRef{"PASSWORD": {Name: "main"}},
+			}}
+		}
+	}
+	for name, story := range map[string]func(*Log){
+		"the file is held": func(l *Log) {
+			l.Must(setSecret("main", "new"))
+			if pending := l.Svc().PendingSettings(); pending.RollOut || !slices.Equal(pending.WithheldSecrets, []string{"main"}) {
+				l.T.Errorf("the service has %v", pending)
+			}
+			shipped(l, "v2")
+			if len(l.SecretsFor(l.Node("h1"), ServiceName, []string{"new"})) != 1 || l.Svc().PendingSettings() != nil {
+				l.T.Errorf("the secret has not gone out with the file: %v", l.Svc().Stable())
+			}
+		},
+		"the file is aborted": func(l *Log) {
+			l.Must(setSecret("main", "new"))
+			l.Must(abortOrder(opened(l, "v2")))
+			shipped(l, "v3")
+		},
+		"the file is rolled back": func(l *Log) {
+			v2 := shipped(l, "v2")
+			rotated(l, "new")
+			rejected(l, rollbackBy(&api.RollbackRequest{Rollout: v2}), "leaves out")
+			rejected(l, rollbackBy(&api.RollbackRequest{To: BuildID("v1")}), "leaves out")
+		},
+		"the build fails in a later stage": func(l *Log) {
+			inStages(l, 2)
+			l.Must(setSecret("main", "new"))
+			shipped(l, "v2")
+			l.Must(fail(entered(l, 1, l.Svc().Stable().Sequence), api.Cause_CAUSE_VERDICT))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := New(t, 3, nil)
+			l.Must(setSecret("main", "old"))
+			applyRun(l, false, onlyFor("a", "b"))
+			shipped(l, "v1")
+			applyRun(l, false, onlyFor("a"))
+			story(l)
+			if got := l.SecretsFor(l.Node("h2"), ServiceName, []string{"new"}); got != nil || l.Svc().DueChanges() != nil {
+				t.Errorf("the host gets %v, and %v are due", got, l.Svc().DueChanges())
+			}
+		})
+	}
+}
+
+func TestAHeldChangeLeavesAnEarlierOneToRollOut(t *testing.T) {
+	for _, carried := range []bool{false, true} {
+		l := withPasswords(t)
+		l.Must(setSecret("main", "urgent"))
+		applyRun(l, true, mode("urgent"))
+		if carried {
+			opened(l, "bad")
+		}
+		holdSecret(l, "later")
+		applyRun(l, false, mode("later"))
+		if carried {
+			l.Must(fail(l.Svc().Running().Id, api.Cause_CAUSE_VERDICT))
+		}
+		l.Must(succeed(settingsOpened(l), 3))
+		wantRunning(l, "v1/urgent")
+		if len(l.SecretsFor(l.Node("h1"), ServiceName, []string{"urgent"})) != 1 || l.Svc().Stable().Run.Env["MODE"] != "urgent" {
+			t.Errorf("hosts run %v, and the secrets are %v", l.Svc().Stable(), l.Secrets())
+		}
+		shipped(l, "v2")
+		wantRunning(l, "v2/later")
+	}
+}
