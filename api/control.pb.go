@@ -2239,8 +2239,8 @@ type RollbackRequest struct {
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	Reason  string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	// If set, the order is refused unless this is a rollout that it would undo. If it is not set, the order is refused
-	// when the newest rollout has been rolled back already.
+	// If set, the order is refused unless this is a rollout that it would undo, and no newer build of its stage would go with it. If it is
+	// not set, the order is refused just after another rollback, and after a rollout of secrets only.
 	Rollout string `protobuf:"bytes,4,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	// If set, the order is about the release that this stage is rolling out or else runs, and not about the newest.
 	Stage string `protobuf:"bytes,170,opt,name=stage,proto3" json:"stage,omitempty"`

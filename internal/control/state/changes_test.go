@@ -117,11 +117,11 @@ func TestAReplacedFileStaysOutWhenOneRollbackEndsItsRolloutAndRejectsItsSuccesso
 		l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
 	}
 	apply("first")
-	first := shipped(l, "v2")
+	shipped(l, "v2")
 	apply("replaced")
 	opened(l, "v3")
 	apply("successor")
-	l.Must(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: first}}})
+	l.Must(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{To: BuildID("v1")}}})
 	opened(l, "v4")
 	if run := l.Svc().Running().Release.Run; len(run.Env) > 0 {
 		t.Errorf("the next rollout has %v", run)

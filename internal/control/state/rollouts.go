@@ -207,6 +207,7 @@ func (s *State) newRolloutID(subject string) string {
 // accept starts a rollout in the first stage, which carries these changes to the settings.
 func (svc *Service) accept(r *api.Rollout, changes []*api.SettingsChange) {
 	r.SettingsRevision, r.SettingsWithheld = svc.SettingsRevision, len(fleet.ChangedSettings(svc.next, svc.Spec.Run)) > 0
+	r.Revisions = svc.revisionsIn(r.Release, changes)
 	svc.addRollout(r)
 	svc.Next, svc.LastSequence = nil, r.Release.Sequence
 	for _, change := range changes {
@@ -496,6 +497,9 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 				changes = withoutSecrets(changes)
 			}
 			svc.rejectChanges(changes, r, true)
+		}
+		if !changesOnlySecrets(r) {
+			s.keepSecretsOf(svc, r)
 		}
 		if r.ChosenBecause != "" {
 			svc.stopTrain(r, reason)

@@ -22,6 +22,7 @@ func TestHostsKeepTheSecretOfARolloutThatAnOperatorEnds(t *testing.T) {
 	for _, end := range []func(string) *api.Command{
 		func(string) *api.Command { return rollback() },
 		func(string) *api.Command { return rollbackBy(&api.RollbackRequest{To: BuildID("v1")}) },
+		abortOrder,
 	} {
 		l := withPasswords(t)
 		holdSecret(l, "main-2")
@@ -130,5 +131,17 @@ func TestAHeldChangeLeavesAnEarlierOneToRollOut(t *testing.T) {
 		}
 		shipped(l, "v2")
 		wantRunning(l, "v2/later")
+	}
+}
+
+func TestARolloutListsOnlyTheRevisionsThatItBrings(t *testing.T) {
+	l := withPasswords(t)
+	holdSecret(l, "held")
+	held := l.Svc().SettingsRevision
+	settings, build := changed(l, mode("other")), shipped(l, "v2")
+	for rollout, want := range map[string]uint32{settings: held + 1, build: held} {
+		if got := l.Svc().Rollout(rollout).Revisions; !slices.Equal(got, []uint32{want}) {
+			t.Errorf("rollout %s brings the revisions %v, and not %d", rollout, got, want)
+		}
 	}
 }

@@ -82,7 +82,7 @@ func TestASecretGoesBackByNameAndTakesNothingWithIt(t *testing.T) {
 		},
 		"just after its success": func(l *Log) string { rotated(l, "typo"); return "v2" },
 		"after another build":    func(l *Log) string { rotated(l, "typo"); shipped(l, "v3"); return "v3" },
-		"after a rollback":       func(l *Log) string {
+		"after a rollback": func(l *Log) string {
 			v2 := l.Svc().Stable().Rollout
 			rotated(l, "typo")
 			l.Must(rollbackBy(&api.RollbackRequest{Rollout: v2}))

@@ -261,6 +261,20 @@ func (svc *Service) withSettings(release *api.Release, changes []*api.SettingsCh
 	return release
 }
 
+// revisionsIn returns the revisions that a new release brings with some changes. A file also brings the waiting secrets that are new in it.
+func (svc *Service) revisionsIn(release *api.Release, changes []*api.SettingsChange) (revisions []uint32) {
+	for _, change := range svc.Changes {
+		brought := change.Run != nil && slices.Contains(changes, change)
+		if change.Secret != nil && change.State == api.SettingsChange_STATE_WAITING {
+			brought = versionIn(release.Run, change.Secret.Name).GetId() == change.Secret.Id
+		}
+		if brought {
+			revisions = append(revisions, change.Revision)
+		}
+	}
+	return revisions
+}
+
 // changesIn returns the changes that the releases in a range of sequences brought, and that made a difference to the last of them.
 func (svc *Service) changesIn(after uint64, last *api.Release) []*api.SettingsChange {
 	return slices.DeleteFunc(slices.Clone(svc.Changes), func(change *api.SettingsChange) bool {

@@ -42,6 +42,7 @@ func (a *app) printOutlook(service string, pending *api.PendingSettings) {
 // is not a service's, it then returns nil at once.
 func (a *app) awaitSettings(ctx context.Context, name string, revision uint32) (*api.Rollout, error) {
 	over := map[string]bool{} // rollouts that had ended, and had left this revision to be tried again
+	named := revision != 0
 	for waiting := false; ; {
 		// The service is read first. If the settings are no longer due, their rollout is then in the list.
 		var rollouts []*api.Rollout
@@ -55,7 +56,7 @@ func (a *app) awaitSettings(ctx context.Context, name string, revision uint32) (
 		}
 		rollouts = slices.DeleteFunc(rollouts, func(r *api.Rollout) bool {
 			over[r.Id] = over[r.Id] || !waiting && due && now.PendingSettings.Revision == revision && r.Ending != nil
-			return over[r.Id]
+			return over[r.Id] || named && !brings(r, revision)
 		})
 		switch carrier := carrierOf(revision, rollouts, due); {
 		case ctx.Err() != nil || revision != 0 && connect.CodeOf(err) == connect.CodeUnavailable:
@@ -90,6 +91,11 @@ func (a *app) rolloutsSince(ctx context.Context, service string, revision uint32
 		return nil, &exitError{ExitUnknown, fmt.Errorf("revision %d of the settings is too old: see `fleetwave history %s`", revision, service)}
 	}
 	return slices.DeleteFunc(first, func(r *api.Rollout) bool { return r.SettingsRevision < revision }), err
+}
+
+// brings reports whether a rollout has the very change that made a revision. One of a later revision may lack it, if it was held or replaced.
+func brings(r *api.Rollout, revision uint32) bool {
+	return slices.Contains(r.Revisions, revision) || r.Release.GetSettingsRevision() == revision && r.Previous.GetSettingsRevision() != revision
 }
 
 // carrierOf returns the first rollout that has a revision of the settings, or nil. That revision may itself be held. So once none

@@ -132,6 +132,9 @@ func describePending(p *api.PendingSettings) string {
 	if len(p.RejectedSecrets) > 0 {
 		outlook += fmt.Sprintf("; a secret (%s) must be set again for that", strings.Join(p.RejectedSecrets, ", "))
 	}
+	if len(p.WithheldSecrets) > 0 {
+		outlook += fmt.Sprintf("; a secret (%s) goes out only with the newest file, which gives it to fewer hosts", strings.Join(p.WithheldSecrets, ", "))
+	}
 	return fmt.Sprintf("pending settings (revision %d: %s), which %s", p.Revision, strings.Join(p.Changes, ", "), outlook)
 }
 
