@@ -29,6 +29,8 @@ const (
 	// maxOpenLogs bounds the logs being written at once.
 	maxOpenLogs  = 1024
 	logReadBytes = 64 << 10
+	// A file's mode says whether its log reached its end, so that a restarted store knows that too.
+	unfinishedLogMode, wholeLogMode = 0o400, 0o600
 )
 
 // logs keeps the output of build commands, in one file each. The files are not synced or repaired, because every store
@@ -65,7 +67,7 @@ func openLogs(dir string) (*logs, error) {
 	slices.SortFunc(found, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
 	l := &logs{dir: dir, open: map[string]*wait.Signal{}}
 	for _, info := range found {
-		l.keep(finishedLog{name: info.Name(), bytes: info.Size()})
+		l.keep(finishedLog{name: info.Name(), bytes: info.Size(), truncated: info.Mode() == unfinishedLogMode})
 	}
 	return l, nil
 }
@@ -105,8 +107,11 @@ func (l *logs) WriteLog(ctx context.Context, stream *connect.ClientStream[api.Wr
 		}
 		log.Fire()
 	}
-	written.truncated = stream.Err() != nil
-	return &api.Done{}, stream.Err()
+	if err := stream.Err(); err != nil {
+		return nil, err
+	}
+	written.truncated = false
+	return &api.Done{}, file.Chmod(wholeLogMode)
 }
 
 // begin starts a log in a new file. A builder that has lost its claim then goes on writing to a deleted file, and
@@ -122,7 +127,7 @@ func (l *logs) begin(name string) (*os.File, *wait.Signal, error) {
 		l.finished = slices.Delete(l.finished, i, i+1)
 	}
 	os.Remove(filepath.Join(l.dir, name))
-	file, err := os.OpenFile(filepath.Join(l.dir, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(filepath.Join(l.dir, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, unfinishedLogMode)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -58,6 +58,27 @@ func TestALogIsFollowedAcrossALostStore(t *testing.T) {
 	}
 }
 
+func TestARestartedStoreKnowsWhichLogsAreCut(t *testing.T) {
+	r, east, _, _ := twoStores(t)
+	whole := publish.OpenLog(r.builder, "search", "whole")
+	fmt.Fprintln(whole, "done")
+	whole.Close()
+	cut := publish.OpenLog(r.builder, "search", "cut")
+	defer cut.Close()
+	fmt.Fprintln(cut, "compiling")
+
+	var restarted *logs
+	await(t, "the end of one log, and the beginning of the other", func() bool {
+		var err error
+		restarted, err = openLogs(east.cfg.DataDir + "/logs")
+		must(t, err)
+		return len(restarted.finished) == 2 && !restarted.isTruncated(logName("search", "whole"))
+	})
+	if !restarted.isTruncated(logName("search", "cut")) {
+		t.Error("a log that never ended passes for a whole one")
+	}
+}
+
 func TestALongLogKeepsBothEnds(t *testing.T) {
 	r, _, _, _ := twoStores(t)
 	log := publish.OpenLog(r.builder, "search", "abc")
