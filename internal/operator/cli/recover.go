@@ -14,6 +14,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/operator/diagnosis"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
@@ -70,7 +71,7 @@ func (a *app) restoreCommand() *cobra.Command {
 	)
 	c := command("restore CONTROLLER", "Restart the cluster from one controller, after the majority is permanently lost",
 		a.connected(func(ctx context.Context, args []string) error {
-			controller, err := a.controllerNamed(args[0])
+			controller, err := a.controllerNamed(ctx, args[0])
 			if err != nil {
 				return err
 			}
@@ -136,7 +137,7 @@ func (a *app) overruleCommand() *cobra.Command {
 	)
 	c := command("overrule CONTROLLER", "Let a waiting controller vote, at the risk of losing decisions",
 		a.connected(func(ctx context.Context, args []string) error {
-			controller, err := a.controllerNamed(args[0])
+			controller, err := a.controllerNamed(ctx, args[0])
 			if err != nil {
 				return err
 			}
@@ -168,10 +169,16 @@ func (a *app) inEmergency(ctx context.Context, controller *api.Node) *client.Cli
 	return client.Pinned(a.id, controller)
 }
 
-func (a *app) controllerNamed(name string) (*api.Node, error) {
+func (a *app) controllerNamed(ctx context.Context, name string) (*api.Node, error) {
 	for _, n := range a.id.Servers(api.Role_ROLE_CONTROLLER) {
 		if n.Name == name {
 			return n, nil
+		}
+	}
+	// Without a leader the member list cannot be brought up to date, but the other controllers may know this one.
+	for _, c := range diagnosis.TakeSurvey(ctx, a.id, probeTimeout).Controllers {
+		if c.Name == name {
+			return c.Node, nil
 		}
 	}
 	return nil, fmt.Errorf("there is no controller %s: `fleetwave controllers` lists them", name)

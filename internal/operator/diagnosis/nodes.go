@@ -36,22 +36,12 @@ type Controller struct {
 	Err    error
 }
 
-// TakeSurvey asks all the controllers at once, so that dead ones cost a single timeout.
+// TakeSurvey asks the controllers in the caller's member list, and then any others that those know of, since that list may be old.
 func TakeSurvey(ctx context.Context, id *identity.Identity, timeout time.Duration) *Survey {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	nodes := id.Servers(api.Role_ROLE_CONTROLLER)
-	s := &Survey{Controllers: make([]Controller, len(nodes))}
-	var asking sync.WaitGroup
-	for i, n := range nodes {
-		asking.Go(func() {
-			c := client.Pinned(id, n)
-			defer c.Close()
-			answer, err := c.Describe(ctx, &api.DescribeRequest{})
-			s.Controllers[i] = Controller{n, answer, err}
-		})
+	s := new(Survey)
+	for nodes := id.Servers(api.Role_ROLE_CONTROLLER); len(nodes) > 0; nodes = s.unasked() {
+		s.Controllers = append(s.Controllers, askControllers(ctx, id, nodes, timeout)...)
 	}
-	asking.Wait()
 	for _, c := range s.Controllers {
 		if c.Answer.GetIsLeader() && c.Answer.Term > s.Leader.GetTerm() {
 			s.Leader = c.Answer
@@ -62,6 +52,40 @@ func TakeSurvey(ctx context.Context, id *identity.Identity, timeout time.Duratio
 		return s.Leader != nil && !slices.ContainsFunc(s.Leader.Servers, func(n *api.Node) bool { return n.Name == c.Name })
 	})
 	return s
+}
+
+// askControllers asks them all at once, so that dead ones cost a single timeout.
+func askControllers(ctx context.Context, id *identity.Identity, nodes []*api.Node, timeout time.Duration) []Controller {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	controllers := make([]Controller, len(nodes))
+	var asking sync.WaitGroup
+	for i, n := range nodes {
+		asking.Go(func() {
+			c := client.Pinned(id, n)
+			defer c.Close()
+			answer, err := c.Describe(ctx, &api.DescribeRequest{})
+			controllers[i] = Controller{n, answer, err}
+		})
+	}
+	asking.Wait()
+	return controllers
+}
+
+// unasked returns the controllers that the survey has only heard of.
+func (s *Survey) unasked() (nodes []*api.Node) {
+	known := map[string]bool{}
+	for _, c := range s.Controllers {
+		known[c.Name] = true
+	}
+	for _, c := range s.Controllers {
+		for _, n := range c.Answer.GetServers() {
+			if n.Role == api.Role_ROLE_CONTROLLER && !known[n.Name] {
+				nodes, known[n.Name] = append(nodes, n), true
+			}
+		}
+	}
+	return nodes
 }
 
 // Votes reports whether the controller answered, and takes part in decisions.
@@ -113,10 +137,11 @@ func (s *Survey) votes() (voting, voters, majority int) {
 	return voting, voters, voters/2 + 1
 }
 
-// InElection reports whether the problems say too little, because a majority is choosing its leader or that one has yet to hear the other nodes.
+// InElection reports whether the problems say too little, because a majority is choosing its leader, a leader seems to have lost its
+// majority, or it has yet to hear the other nodes.
 func (s *Survey) InElection(problems []Problem) bool {
 	voting, _, majority := s.votes()
-	return s.Leader == nil && voting >= majority || slices.ContainsFunc(problems, isNewLeader)
+	return (s.Leader != nil) != (voting >= majority) || slices.ContainsFunc(problems, isNewLeader)
 }
 
 // fault says what is wrong with a controller, why, and what to do. All three are empty if nothing is.
@@ -168,7 +193,7 @@ func (s *Survey) controllerProblems() (problems []Problem) {
 		if what, why, next := c.fault(); what != "" {
 			grave := c.Answer == s.Leader && c.Answer.UnsecuredBecause != ""
 			problems = append(problems, Problem{
-				Kind: Node, Grave: grave, Subject: c.Name, Title: "Controller " + c.Name + " " + what,
+				Kind: Node, Grave: grave || voting < majority, Subject: c.Name, Title: "Controller " + c.Name + " " + what,
 				Detail: sentences(why, when(!grave, outlook)), Next: next,
 			})
 		}

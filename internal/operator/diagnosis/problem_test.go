@@ -99,3 +99,12 @@ func TestEachCauseIsOneProblem(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatHasJustLostItsMajorityIsNotSound(t *testing.T) {
+	s := survey("c2", "c3")
+	s.Leader = survey().Leader
+	problems := Diagnose(s, nil)
+	if !s.InElection(problems) || !slices.ContainsFunc(problems, func(p Problem) bool { return p.Grave }) {
+		t.Errorf("the problems are %+v", problems)
+	}
+}
