@@ -2000,6 +2000,8 @@ type StartRolloutRequest struct {
 	// Ship even though the service is frozen. It stays frozen.
 	DespiteFreeze bool   `protobuf:"varint,6,opt,name=despite_freeze,json=despiteFreeze,proto3" json:"despite_freeze,omitempty"`
 	Reason        string `protobuf:"bytes,580,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Only for an upgrade of the agents: its own waves and bake.
+	Policy        *Policy `protobuf:"bytes,9100,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2081,6 +2083,13 @@ func (x *StartRolloutRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *StartRolloutRequest) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
 }
 
 type GetRolloutRequest struct {
@@ -7906,7 +7915,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\"'\n" +
 	"\x0fGetBuildRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\"\xc8\x01\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\"\xf7\x01\n" +
 	"\x13StartRolloutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -7914,7 +7923,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06commit\x18\x04 \x01(\tR\x06commit\x12\x17\n" +
 	"\aif_idle\x18\x05 \x01(\bR\x06ifIdle\x12%\n" +
 	"\x0edespite_freeze\x18\x06 \x01(\bR\rdespiteFreeze\x12\x17\n" +
-	"\x06reason\x18\xc4\x04 \x01(\tR\x06reason\"F\n" +
+	"\x06reason\x18\xc4\x04 \x01(\tR\x06reason\x12-\n" +
+	"\x06policy\x18\x8cG \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\"F\n" +
 	"\x11GetRolloutRequest\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\"E\n" +
@@ -8655,21 +8665,22 @@ var file_control_proto_goTypes = []any{
 	(*Stage)(nil),                       // 115: fleetwave.v1.Stage
 	(*Signed)(nil),                      // 116: fleetwave.v1.Signed
 	(*Node)(nil),                        // 117: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 118: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 119: fleetwave.v1.Commit
-	(*CanaryRun)(nil),                   // 120: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 121: fleetwave.v1.Role
-	(*Limits)(nil),                      // 122: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 123: fleetwave.v1.Incident
-	(*Tree)(nil),                        // 124: fleetwave.v1.Tree
-	(*Proposal)(nil),                    // 125: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 126: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 127: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 128: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 129: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 130: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 131: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 132: fleetwave.v1.ListProvidersResponse
+	(*Policy)(nil),                      // 118: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 119: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 120: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 121: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 122: fleetwave.v1.Role
+	(*Limits)(nil),                      // 123: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 124: fleetwave.v1.Incident
+	(*Tree)(nil),                        // 125: fleetwave.v1.Tree
+	(*Proposal)(nil),                    // 126: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 127: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 128: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 129: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 130: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 131: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 132: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 133: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
 	111, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
@@ -8693,211 +8704,212 @@ var file_control_proto_depIdxs = []int32{
 	18,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
 	116, // 19: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
 	117, // 20: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	118, // 21: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	0,   // 22: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	119, // 23: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	37,  // 24: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	119, // 25: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	38,  // 26: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	75,  // 27: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	119, // 28: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	43,  // 29: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	120, // 30: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	114, // 31: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	49,  // 32: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	117, // 33: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	50,  // 34: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,   // 35: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	101, // 36: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	121, // 37: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	114, // 38: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	122, // 39: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	58,  // 40: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	112, // 41: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	117, // 42: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	102, // 43: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	103, // 44: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	104, // 45: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	105, // 46: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	106, // 47: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	2,   // 48: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	117, // 49: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	116, // 50: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	71,  // 51: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	112, // 52: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	118, // 53: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	80,  // 54: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	81,  // 55: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	83,  // 56: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	21,  // 57: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	79,  // 58: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	78,  // 59: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	119, // 60: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	119, // 61: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	123, // 62: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	76,  // 63: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	72,  // 64: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	75,  // 65: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	75,  // 66: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	75,  // 67: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	75,  // 68: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	119, // 69: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	75,  // 70: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	75,  // 71: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	75,  // 72: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	74,  // 73: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	73,  // 74: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	75,  // 75: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	75,  // 76: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	75,  // 77: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	75,  // 78: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	77,  // 79: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	112, // 80: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	120, // 81: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	80,  // 82: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	83,  // 83: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	82,  // 84: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	80,  // 85: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	117, // 86: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	116, // 87: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	119, // 88: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	107, // 89: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	108, // 90: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	109, // 91: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	110, // 92: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	111, // 93: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	119, // 94: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	93,  // 95: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	93,  // 96: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	124, // 97: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	90,  // 98: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	111, // 99: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	93,  // 100: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	125, // 101: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	125, // 102: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	91,  // 103: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	91,  // 104: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 105: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	16,  // 106: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 107: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	22,  // 108: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	16,  // 109: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	16,  // 110: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	8,   // 111: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	11,  // 112: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	13,  // 113: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	24,  // 114: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	27,  // 115: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	28,  // 116: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	29,  // 117: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	30,  // 118: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	32,  // 119: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	34,  // 120: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	35,  // 121: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	33,  // 122: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	36,  // 123: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	42,  // 124: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	45,  // 125: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	41,  // 126: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	40,  // 127: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	40,  // 128: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	39,  // 129: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	47,  // 130: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	51,  // 131: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	53,  // 132: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	52,  // 133: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	126, // 134: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	127, // 135: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	55,  // 136: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	56,  // 137: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	6,   // 138: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	62,  // 139: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	64,  // 140: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	63,  // 141: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	63,  // 142: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	59,  // 143: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	61,  // 144: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	65,  // 145: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	66,  // 146: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	68,  // 147: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	69,  // 148: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	69,  // 149: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	84,  // 150: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	128, // 151: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	129, // 152: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	85,  // 153: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	88,  // 154: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	14,  // 155: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	87,  // 156: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	89,  // 157: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	90,  // 158: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	97,  // 159: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	99,  // 160: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	94,  // 161: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	96,  // 162: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 163: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 164: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	18,  // 165: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	23,  // 166: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 167: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 168: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	9,   // 169: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	12,  // 170: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 171: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	25,  // 172: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	130, // 173: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	118, // 174: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	118, // 175: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	31,  // 176: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	118, // 177: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 178: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	118, // 179: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	118, // 180: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	37,  // 181: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	44,  // 182: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	46,  // 183: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 184: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 185: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 186: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 187: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	48,  // 188: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	117, // 189: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	54,  // 190: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 191: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 192: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	131, // 193: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 194: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	57,  // 195: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	7,   // 196: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	3,   // 197: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	65,  // 198: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 199: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 200: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	60,  // 201: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 202: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	67,  // 203: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	18,  // 204: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 205: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	70,  // 206: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	70,  // 207: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	86,  // 208: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	132, // 209: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	86,  // 210: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	86,  // 211: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	116, // 212: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	15,  // 213: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 214: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 215: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	92,  // 216: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	98,  // 217: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 218: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	95,  // 219: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 220: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	163, // [163:221] is the sub-list for method output_type
-	105, // [105:163] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	118, // 21: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	119, // 22: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	0,   // 23: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	120, // 24: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	37,  // 25: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	120, // 26: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	38,  // 27: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	75,  // 28: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	120, // 29: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	43,  // 30: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	121, // 31: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	114, // 32: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	49,  // 33: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	117, // 34: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	50,  // 35: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 36: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	101, // 37: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	122, // 38: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	114, // 39: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	123, // 40: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	58,  // 41: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	112, // 42: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	117, // 43: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	102, // 44: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	103, // 45: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	104, // 46: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	105, // 47: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	106, // 48: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	2,   // 49: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	117, // 50: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	116, // 51: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	71,  // 52: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	112, // 53: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	119, // 54: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	80,  // 55: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	81,  // 56: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	83,  // 57: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	21,  // 58: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	79,  // 59: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	78,  // 60: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	120, // 61: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	120, // 62: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	124, // 63: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	76,  // 64: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	72,  // 65: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	75,  // 66: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	75,  // 67: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	75,  // 68: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	75,  // 69: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	120, // 70: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	75,  // 71: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	75,  // 72: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	75,  // 73: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	74,  // 74: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	73,  // 75: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	75,  // 76: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	75,  // 77: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	75,  // 78: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	75,  // 79: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	77,  // 80: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	112, // 81: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	121, // 82: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	80,  // 83: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	83,  // 84: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	82,  // 85: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	80,  // 86: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	117, // 87: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	116, // 88: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	120, // 89: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	107, // 90: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	108, // 91: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	109, // 92: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	110, // 93: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	111, // 94: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	120, // 95: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	93,  // 96: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	93,  // 97: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	125, // 98: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	90,  // 99: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	111, // 100: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	93,  // 101: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	126, // 102: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	126, // 103: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	91,  // 104: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	91,  // 105: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 106: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	16,  // 107: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 108: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	22,  // 109: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	16,  // 110: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	16,  // 111: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	8,   // 112: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	11,  // 113: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	13,  // 114: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	24,  // 115: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	27,  // 116: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	28,  // 117: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	29,  // 118: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	30,  // 119: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	32,  // 120: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	34,  // 121: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	35,  // 122: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	33,  // 123: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	36,  // 124: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	42,  // 125: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	45,  // 126: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	41,  // 127: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	40,  // 128: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	40,  // 129: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	39,  // 130: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	47,  // 131: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	51,  // 132: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	53,  // 133: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	52,  // 134: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	127, // 135: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	128, // 136: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	55,  // 137: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	56,  // 138: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	6,   // 139: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	62,  // 140: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	64,  // 141: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	63,  // 142: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	63,  // 143: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	59,  // 144: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	61,  // 145: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	65,  // 146: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	66,  // 147: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	68,  // 148: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	69,  // 149: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	69,  // 150: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	84,  // 151: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	129, // 152: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	130, // 153: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	85,  // 154: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	88,  // 155: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	14,  // 156: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	87,  // 157: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	89,  // 158: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	90,  // 159: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	97,  // 160: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	99,  // 161: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	94,  // 162: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	96,  // 163: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 164: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 165: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	18,  // 166: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	23,  // 167: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 168: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 169: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	9,   // 170: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	12,  // 171: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 172: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	25,  // 173: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	131, // 174: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	119, // 175: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	119, // 176: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	31,  // 177: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	119, // 178: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 179: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	119, // 180: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	119, // 181: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	37,  // 182: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	44,  // 183: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	46,  // 184: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 185: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 186: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 187: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 188: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	48,  // 189: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	117, // 190: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	54,  // 191: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 192: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 193: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	132, // 194: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 195: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	57,  // 196: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	7,   // 197: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	3,   // 198: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	65,  // 199: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 200: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 201: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	60,  // 202: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 203: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	67,  // 204: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	18,  // 205: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 206: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	70,  // 207: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	70,  // 208: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	86,  // 209: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	133, // 210: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	86,  // 211: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	86,  // 212: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	116, // 213: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	15,  // 214: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 215: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 216: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	92,  // 217: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	98,  // 218: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 219: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	95,  // 220: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 221: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	164, // [164:222] is the sub-list for method output_type
+	106, // [106:164] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -1519,10 +1519,12 @@ func (x *Envelope) GetSealed() []byte {
 
 // The operator's caps on the swarm's traffic. Zero means no cap.
 type Limits struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	HostMbit      float64                `protobuf:"fixed64,1,opt,name=host_mbit,json=hostMbit,proto3" json:"host_mbit,omitempty"`
-	WanMbit       float64                `protobuf:"fixed64,2,opt,name=wan_mbit,json=wanMbit,proto3" json:"wan_mbit,omitempty"`
-	WanOverrides  []*WanLimit            `protobuf:"bytes,3,rep,name=wan_overrides,json=wanOverrides,proto3" json:"wan_overrides,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	HostMbit     float64                `protobuf:"fixed64,1,opt,name=host_mbit,json=hostMbit,proto3" json:"host_mbit,omitempty"`
+	WanMbit      float64                `protobuf:"fixed64,2,opt,name=wan_mbit,json=wanMbit,proto3" json:"wan_mbit,omitempty"`
+	WanOverrides []*WanLimit            `protobuf:"bytes,3,rep,name=wan_overrides,json=wanOverrides,proto3" json:"wan_overrides,omitempty"`
+	// Only in an order: the caps that it changes, as "host", "wan" or "REGION,REGION". The others stay. Without any, it replaces all.
+	Only          []string `protobuf:"bytes,9100,rep,name=only,proto3" json:"only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1574,6 +1576,13 @@ func (x *Limits) GetWanMbit() float64 {
 func (x *Limits) GetWanOverrides() []*WanLimit {
 	if x != nil {
 		return x.WanOverrides
+	}
+	return nil
+}
+
+func (x *Limits) GetOnly() []string {
+	if x != nil {
+		return x.Only
 	}
 	return nil
 }
@@ -6829,11 +6838,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"}\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\x92\x01\n" +
 	"\x06Limits\x12\x1b\n" +
 	"\thost_mbit\x18\x01 \x01(\x01R\bhostMbit\x12\x19\n" +
 	"\bwan_mbit\x18\x02 \x01(\x01R\awanMbit\x12;\n" +
-	"\rwan_overrides\x18\x03 \x03(\v2\x16.fleetwave.v1.WanLimitR\fwanOverrides\"T\n" +
+	"\rwan_overrides\x18\x03 \x03(\v2\x16.fleetwave.v1.WanLimitR\fwanOverrides\x12\x13\n" +
+	"\x04only\x18\x8cG \x03(\tR\x04only\"T\n" +
 	"\bWanLimit\x12\x19\n" +
 	"\bregion_a\x18\x01 \x01(\tR\aregionA\x12\x19\n" +
 	"\bregion_b\x18\x02 \x01(\tR\aregionB\x12\x12\n" +

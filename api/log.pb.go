@@ -1601,7 +1601,9 @@ type Token struct {
 	// What the names that it has enrolled take in the state.
 	EnrolledBytes uint64 `protobuf:"varint,11,opt,name=enrolled_bytes,json=enrolledBytes,proto3" json:"enrolled_bytes,omitempty"`
 	// For a token of version 0.2.0, which needed no name: the relays or stores that it has enrolled, but for some that have been retired.
-	Servers       []string `protobuf:"bytes,12,rep,name=servers,proto3" json:"servers,omitempty"`
+	Servers []string `protobuf:"bytes,12,rep,name=servers,proto3" json:"servers,omitempty"`
+	// Its maker had signed in, and may lose their role without any key being revoked.
+	BySession     bool `protobuf:"varint,9100,opt,name=by_session,json=bySession,proto3" json:"by_session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1733,6 +1735,13 @@ func (x *Token) GetServers() []string {
 		return x.Servers
 	}
 	return nil
+}
+
+func (x *Token) GetBySession() bool {
+	if x != nil {
+		return x.BySession
+	}
+	return false
 }
 
 // The stores that hold a build now.
@@ -3119,6 +3128,8 @@ type ServiceRecord struct {
 	Turns *Turns `protobuf:"bytes,160,opt,name=turns,proto3" json:"turns,omitempty"`
 	// The hosts that the rule ignore_silent has taken out of the count.
 	IgnoredHosts []byte `protobuf:"bytes,161,opt,name=ignored_hosts,json=ignoredHosts,proto3" json:"ignored_hosts,omitempty"`
+	// The hosts that the running rollout counted until they were excluded or given other labels.
+	UncountedHosts []byte `protobuf:"bytes,9100,opt,name=uncounted_hosts,json=uncountedHosts,proto3" json:"uncounted_hosts,omitempty"`
 	// One for each of the service's stages, and a single one if its file names none. Commits ship in the first.
 	Stages []*StageRecord `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The sequence of the newest release.
@@ -3468,6 +3479,13 @@ func (x *ServiceRecord) GetTurns() *Turns {
 func (x *ServiceRecord) GetIgnoredHosts() []byte {
 	if x != nil {
 		return x.IgnoredHosts
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetUncountedHosts() []byte {
+	if x != nil {
+		return x.UncountedHosts
 	}
 	return nil
 }
@@ -5187,7 +5205,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12&\n" +
 	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x1c\n" +
-	"\abounded\x18\x03 \x01(\bB\x02\x18\x01R\abounded\"\xc2\x03\n" +
+	"\abounded\x18\x03 \x01(\bB\x02\x18\x01R\abounded\"\xe2\x03\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x12\n" +
@@ -5203,7 +5221,9 @@ const file_log_proto_rawDesc = "" +
 	"\x05hosts\x18\n" +
 	" \x01(\fR\x05hosts\x12%\n" +
 	"\x0eenrolled_bytes\x18\v \x01(\x04R\renrolledBytes\x12\x18\n" +
-	"\aservers\x18\f \x03(\tR\aservers\"`\n" +
+	"\aservers\x18\f \x03(\tR\aservers\x12\x1e\n" +
+	"\n" +
+	"by_session\x18\x8cG \x01(\bR\tbySession\"`\n" +
 	"\vBuildStored\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\tR\x06stores\x12#\n" +
@@ -5343,7 +5363,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xf8\x11\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xa2\x12\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -5394,7 +5414,8 @@ const file_log_proto_rawDesc = "" +
 	"\rdoubted_hosts\x18g \x03(\tR\fdoubtedHosts\x124\n" +
 	"\tincidents\x18h \x03(\v2\x16.fleetwave.v1.IncidentR\tincidents\x12*\n" +
 	"\x05turns\x18\xa0\x01 \x01(\v2\x13.fleetwave.v1.TurnsR\x05turns\x12$\n" +
-	"\rignored_hosts\x18\xa1\x01 \x01(\fR\fignoredHosts\x122\n" +
+	"\rignored_hosts\x18\xa1\x01 \x01(\fR\fignoredHosts\x12(\n" +
+	"\x0funcounted_hosts\x18\x8cG \x01(\fR\x0euncountedHosts\x122\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageRecordR\x06stages\x12$\n" +
 	"\rlast_sequence\x18\xab\x01 \x01(\x04R\flastSequence\x120\n" +
 	"\x05forge\x18\xfa\x01 \x01(\v2\x19.fleetwave.v1.ForgeRecordR\x05forge\x12+\n" +

@@ -252,7 +252,9 @@ type Receipt struct {
 	// The failure is the publisher's, so no other store would do better.
 	Rejected bool `protobuf:"varint,5,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	// The chunks in lacks may be sent as deltas against the offer's base.
-	TakesDeltas   bool `protobuf:"varint,6,opt,name=takes_deltas,json=takesDeltas,proto3" json:"takes_deltas,omitempty"`
+	TakesDeltas bool `protobuf:"varint,6,opt,name=takes_deltas,json=takesDeltas,proto3" json:"takes_deltas,omitempty"`
+	// Bytes of the build that the store has written to a remote bucket.
+	BucketBytes   int64 `protobuf:"varint,9100,opt,name=bucket_bytes,json=bucketBytes,proto3" json:"bucket_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,13 @@ func (x *Receipt) GetTakesDeltas() bool {
 		return x.TakesDeltas
 	}
 	return false
+}
+
+func (x *Receipt) GetBucketBytes() int64 {
+	if x != nil {
+		return x.BucketBytes
+	}
+	return 0
 }
 
 type WriteLogRequest struct {
@@ -524,7 +533,7 @@ const file_store_proto_rawDesc = "" +
 	"\bDownload\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06chunks\x18\x02 \x03(\rR\x06chunks\x12\x12\n" +
-	"\x04base\x18\x03 \x01(\tR\x04base\"\xaf\x01\n" +
+	"\x04base\x18\x03 \x01(\tR\x04base\"\xd3\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05lacks\x18\x01 \x03(\rR\x05lacks\x12\x1d\n" +
 	"\n" +
@@ -532,7 +541,8 @@ const file_store_proto_rawDesc = "" +
 	"\x06stored\x18\x03 \x01(\bR\x06stored\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x1a\n" +
 	"\brejected\x18\x05 \x01(\bR\brejected\x12!\n" +
-	"\ftakes_deltas\x18\x06 \x01(\bR\vtakesDeltas\"W\n" +
+	"\ftakes_deltas\x18\x06 \x01(\bR\vtakesDeltas\x12\"\n" +
+	"\fbucket_bytes\x18\x8cG \x01(\x03R\vbucketBytes\"W\n" +
 	"\x0fWriteLogRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x12\n" +

@@ -19,6 +19,8 @@ import (
 // StopSignals are the values of run.stop_signal.
 var StopSignals = []string{"SIGTERM", "SIGINT", "SIGQUIT", "SIGHUP", "SIGUSR1", "SIGUSR2", "SIGWINCH", "SIGKILL"}
 
+var severalAddresses = regexp.MustCompile(`\s|[,;]https?://`)
+
 // CheckInput returns everything in a service that would be dropped or misread. Its defaults must be filled in. A file and a call of
 // the API both pass this as they arrive. Unlike CheckService it is no rule of the state: it asks this machine for time zones, and
 // services that are stored already need not pass it.
@@ -37,6 +39,9 @@ func CheckInput(s *api.Service) error {
 		"in a password write / as %%2F, ? as %%3F and # as %%23, and in a path write @ as %%40")
 	need(slices.Contains(StopSignals, s.Run.StopSignal),
 		"run.stop_signal is %q, and must be one of %s", s.Run.StopSignal, strings.Join(StopSignals, ", "))
+	for _, receiver := range s.Notify {
+		need(!severalAddresses.MatchString(receiver), "notify has an entry that is not one URL: write a list as [URL, URL], and a space as %%20")
+	}
 	for i, o := range s.Run.Overrides {
 		entry := fmt.Sprintf("run.overrides[%d]", i)
 		problems = append(problems, CheckSelector(entry+".hosts", o.Hosts), checkEnvironment(entry+".env", s.Run, o))

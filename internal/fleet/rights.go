@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"crypto/sha256"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"maps"
@@ -145,6 +146,8 @@ func CheckProvider(access *api.Access, index int) error {
 		return fmt.Errorf("issuer %q must be an https URL (http is allowed only on loopback)", p.Issuer)
 	case p.Audience == "":
 		return errors.New("give client_id for a provider of people, or audience for one of CI jobs")
+	case p.Ca != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(p.Ca)):
+		return errors.New("ca must be the certificates themselves, in PEM, and not the name of a file")
 	case p.SessionMs < 1000 || Millis(p.SessionMs) > maxSession:
 		return fmt.Errorf("session must be from 1s to %v", maxSession)
 	case slices.ContainsFunc(access.Providers[:index], clashes):

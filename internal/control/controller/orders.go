@@ -192,7 +192,7 @@ func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (
 	command := func(s seed) *api.Command {
 		return &api.Command{Key: req.Key, Receipt: &api.OrderReceipt{Salt: s.salt}, Kind: &api.Command_CreateToken{CreateToken: &api.Token{
 			Hash: tokenHash(secretOf(s)), Role: req.Role, Name: req.Name, Labels: req.Labels, Services: req.Services,
-			MayLeave: req.MayLeave, MaxHosts: req.MaxHosts,
+			MayLeave: req.MayLeave, MaxHosts: req.MaxHosts, BySession: caller(ctx).GetSession() != nil,
 			TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
 		}}}
 	}

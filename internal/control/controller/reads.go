@@ -144,11 +144,17 @@ func (control) GetRollout(ctx context.Context, req *api.GetRolloutRequest) (*api
 	defer cancel()
 	// However the wait ends, the read below gives the answer.
 	_ = t.await(waiting, func() bool {
-		svc, r, err := t.state.FindRollout(req.Rollout)
+		svc, r, err := t.state.FindRolloutOf(visibleServices(ctx, t), req.Rollout)
 		ended = r.GetEnding() != nil && (t.leader.MayShow(svc) || t.leader.Inevitable(r))
 		return ended || err != nil
 	})
-	look := func(t *term) (*api.Rollout, uint64, error) { return readRollout(t, req.Rollout) }
+	look := func(t *term) (*api.Rollout, uint64, error) {
+		_, r, err := t.state.FindRolloutOf(visibleServices(ctx, t), req.Rollout)
+		if err != nil {
+			return nil, t.state.DecidedIndex(), err
+		}
+		return readRollout(t, r.Id)
+	}
 
 	// If a majority has stored an entry that was proposed during this call, that already confirms this leader.
 	t.machine.Lock()

@@ -37,6 +37,13 @@ func TestALimitedRoleCannotSearchAnotherServicesBuilds(t *testing.T) {
 	}
 
 	searcher := client.New(id)
+	rollout, err := admin.StartRollout(ctx, &api.StartRolloutRequest{Service: "shop", Build: private})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := searcher.GetRollout(ctx, &api.GetRolloutRequest{Rollout: rollout.Id[:4]}); connect.CodeOf(err) != connect.CodeNotFound {
+		t.Errorf("the guess of a rollout gave %v, and should find nothing", err)
+	}
 	for _, guess := range []string{"aaaa", "aaab"} {
 		if _, err := searcher.GetBuild(ctx, &api.GetBuildRequest{Build: guess}); connect.CodeOf(err) != connect.CodeNotFound {
 			t.Errorf("the guess %s gave %v, and should find nothing", guess, err)

@@ -22,13 +22,37 @@ func (s *State) setAccess(by string, req *api.SetAccessRequest) error {
 		return reject(Invalid, "%v", err)
 	}
 	old := s.data.Access
+	if before, after := peopleProviders(old), peopleProviders(access); len(before) > 0 && slices.Index(after, before[0]) > 0 {
+		return reject(Invalid, "the first provider of people names them by their plain addresses, so accounts of %s would get the names "+
+			"that those of %s have had: keep %[2]s first", after[0], before[0])
+	}
 	s.data.Access = access
 	s.record(by, "set the fleet's access to %d identity providers and %d grants", len(access.Providers), len(access.Grants))
 	if req.SignOut || !keepsAll(old.GetProviders(), access.Providers) || !grantsCover(access.Grants, old.GetGrants()) {
 		s.reissueMemberList(func(r *api.MemberList) { r.SignOuts++ })
 		s.record(by, "ended every session")
+		s.endTokensOfSessions(by, req.SignOut)
 	}
 	return nil
+}
+
+// endTokensOfSessions keeps an admin who has lost the role from getting it back with a token. Those for machines may be in daily use,
+// so they end only if everybody is signed out on purpose.
+func (s *State) endTokensOfSessions(by string, forMachinesToo bool) {
+	before := len(s.data.Tokens)
+	s.data.Tokens = slices.DeleteFunc(s.data.Tokens, func(t *api.Token) bool { return t.BySession && (forMachinesToo || fleet.IsOperator(t.Role)) })
+	if ended := before - len(s.data.Tokens); ended > 0 {
+		s.record(by, "revoked %d tokens that were made in those sessions", ended)
+	}
+}
+
+func peopleProviders(access *api.Access) (names []string) {
+	for _, p := range access.GetProviders() {
+		if p.ClientId != "" {
+			names = append(names, p.Name)
+		}
+	}
+	return names
 }
 
 func keepsAll(old, next []*api.Provider) bool {

@@ -25,7 +25,20 @@ func (s *State) uncount(svc *Service, number uint32) {
 	counted, ignored := Hosts(r.CountedHosts), Hosts(r.IgnoredHosts)
 	if counted.CheckedRemove(number) || ignored.CheckedRemove(number) {
 		setCount(r, counted, ignored)
+		svc.UncountedHosts = fleet.EncodeHosts(roaring.Or(Hosts(svc.UncountedHosts), roaring.BitmapOf(number)))
 		s.refresh(svc)
+	}
+}
+
+// recount undoes uncount wherever a host has its place again. A rollout that has lost all its hosts is about to end.
+func (s *State) recount(number uint32) {
+	for _, svc := range s.Services() {
+		r, uncounted := svc.Running(), Hosts(svc.UncountedHosts)
+		if r.GetHostCount() > 0 && uncounted.CheckedRemove(number) && s.countableIn(svc, int(r.StageIndex)).Contains(number) {
+			setCount(r, roaring.Or(Hosts(r.CountedHosts), roaring.BitmapOf(number)), Hosts(r.IgnoredHosts))
+			svc.UncountedHosts = encodeIfAny(uncounted)
+			s.refresh(svc)
+		}
 	}
 }
 
@@ -64,6 +77,7 @@ func (s *State) relabel(by string, n *api.Node, change *api.ChangeNodeRequest) e
 			s.uncount(svc, n.Number)
 		}
 	}
+	s.recount(n.Number)
 	s.record(by, "changed the labels of %s from {%s} to {%s}%s", n.Name, before, describeLabels(n.Labels), suffix(": ", change.Reason))
 	return nil
 }

@@ -215,12 +215,15 @@ func (s *State) changeNode(by string, change *api.ChangeNodeRequest) error {
 		for _, svc := range s.Services() {
 			s.uncount(svc, n.Number)
 		}
+	} else if change.Action == api.ChangeNodeRequest_ACTION_INCLUDE {
+		s.recount(n.Number)
 	}
 	s.record(by, "%s %s%s", did, n.Name, suffix(": ", change.Reason))
 	return nil
 }
 
 func (s *State) setLimits(by string, limits *api.Limits) error {
+	limits = fleet.ChangeCaps(s.data.MemberList.GetLimits(), limits)
 	rates := []float64{limits.GetHostMbit(), limits.GetWanMbit()}
 	for _, link := range limits.GetWanOverrides() {
 		rates = append(rates, link.Mbit)

@@ -189,6 +189,8 @@ func orderDigest(cmd *api.Command) []byte {
 		}
 	case *api.Command_SetSecret: // The id stands for the value, which is encrypted differently each time.
 		kind.SetSecret.Ciphertext, kind.SetSecret.Generation = nil, 0
+	case *api.Command_CreateToken: // Another admin may repeat it.
+		kind.CreateToken.BySession = false
 	case *api.Command_RotateKeys: // The leader chooses these two, by the keys that the fleet has now.
 		kind.RotateKeys = &api.Keys{}
 	case *api.Command_RetireKeys:

@@ -18,13 +18,18 @@ import (
 
 // FindRollout returns the rollout whose id starts with prefix, and its service.
 func (s *State) FindRollout(prefix string) (*Service, *api.Rollout, error) {
+	return s.FindRolloutOf(s.Services(), prefix)
+}
+
+// FindRolloutOf is FindRollout among some services.
+func (s *State) FindRolloutOf(services []*Service, prefix string) (*Service, *api.Rollout, error) {
 	search := search[*api.Rollout]{what: "rollout", prefix: prefix}
-	for _, svc := range s.Services() {
+	for _, svc := range services {
 		if r := svc.Latest(); r != nil && r.Id == prefix {
 			return svc, r, nil
 		}
 	}
-	for _, svc := range s.Services() {
+	for _, svc := range services {
 		for _, r := range svc.Rollouts {
 			search.consider(r.Id, r)
 		}
@@ -82,6 +87,9 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 	if err := svc.checkHolds(build.Id, commit); err != nil {
 		return nil, err
 	}
+	if err := svc.checkOwnPolicy(req.Policy); err != nil {
+		return nil, err
+	}
 	running := svc.Running()
 	switch {
 	case svc.FrozenBecause != "" && !req.DespiteFreeze:
@@ -104,10 +112,25 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 			fmt.Sprintf("overtaken by rollout %s, ordered by %s", r.Id, cmd.By))
 	}
 	s.regroup(svc, nil)
-	r.Reason = fleet.Line(req.Reason, maxSentenceBytes)
+	r.Reason, r.Policy = fleet.Line(req.Reason, maxSentenceBytes), cmp.Or(req.Policy, r.Policy)
 	svc.accept(r, svc.waitingChanges())
 	s.record(cmd.By, "started rollout %s of build %s to %s%s", r.Id, fleet.Short(build.Id), svc.Name(), suffix(": ", req.Reason))
 	return r, nil
+}
+
+// checkOwnPolicy checks the policy that an order brings, if any. An upgrade has no file, so another admin's could otherwise take its place.
+func (svc *Service) checkOwnPolicy(policy *api.Policy) error {
+	if policy == nil {
+		return nil
+	} else if svc.Name() != fleet.AgentService {
+		return reject(Invalid, "only an upgrade of the agents has a policy of its own: change that of %s in its file", svc.Name())
+	}
+	spec := fleet.ShallowCopy(svc.Spec)
+	spec.Policy = policy
+	if err := fleet.CheckService(spec); err != nil {
+		return reject(Invalid, "%v", err)
+	}
+	return nil
 }
 
 // resolve finds the build that an order names, directly or by its commit.
@@ -449,7 +472,7 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 	r := svc.Running()
 	ending.Ended, ending.Decided = s.data.Now, cmp.Or(ending.Decided, s.data.Now)
 	r.Ending = ending
-	r.CountedHosts, r.CanaryHosts, r.IgnoredHosts, svc.WaveHosts = nil, nil, nil, nil
+	r.CountedHosts, r.CanaryHosts, r.IgnoredHosts, svc.WaveHosts, svc.UncountedHosts = nil, nil, nil, nil, nil
 	if !TakingTurnsBack(svc.Turns) {
 		svc.Turns = nil
 	}

@@ -6,6 +6,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -219,13 +221,23 @@ func openArchive(file *os.File) (opener, error) {
 	}, nil
 }
 
+// digestInName matches the name of a layout's blob, or of the configuration in a docker save file.
+var digestInName = regexp.MustCompile(`(?:^|[/:])([0-9a-f]{64}|[0-9a-f]{128})(?:\.json)?$`)
+
 func (open opener) decode(name string, into any) error {
 	file, err := open(name)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := json.NewDecoder(io.LimitReader(file, maxJSONBytes)).Decode(into); err != nil {
+	text, err := io.ReadAll(io.LimitReader(file, maxJSONBytes))
+	if named := digestInName.FindStringSubmatch(name); err == nil && named != nil {
+		sums := []string{fmt.Sprintf("%x", sha256.Sum256(text)), fmt.Sprintf("%x", sha512.Sum512(text))}
+		if !slices.Contains(sums, named[1]) {
+			err = errors.New("it is damaged, since it does not have its digest")
+		}
+	}
+	if err := cmp.Or(err, json.Unmarshal(text, into)); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil

@@ -136,12 +136,12 @@ func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error
 			if len(p.stores) == 1 || len(p.stalled) >= 2 || slices.Contains(p.stalled, store) {
 				u.patience = stallTimeout
 			}
-			err := u.run(ctx, p.id, store, p.offer, func(done int64) {
-				if done > furthest[store.Name] {
+			err := u.run(ctx, p.id, store, p.offer, func(receipt *api.Receipt) {
+				if done := workDone(receipt); done > furthest[store.Name] {
 					furthest[store.Name], lastProgress = done, time.Now()
 				}
 				if progress != nil {
-					progress(Progress{store.Name, done, p.source.Manifest.Size(), sent + u.sent.Load()})
+					progress(Progress{store.Name, receipt.DoneBytes, p.source.Manifest.Size(), sent + u.sent.Load()})
 				}
 			})
 			if err == nil {

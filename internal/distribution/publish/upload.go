@@ -66,14 +66,14 @@ func partsFor(size int64) int {
 
 // run uploads all parts at once, and fails if any does. It calls progress from one goroutine at a time.
 func (a *attempt) run(ctx context.Context, id *identity.Identity, store *api.Node, offer *api.Offer,
-	progress func(doneBytes int64)) error {
+	progress func(*api.Receipt)) error {
 	uploads, ctx := errgroup.WithContext(ctx)
 	for part := range a.parts {
 		offer := proto.CloneOf(offer)
 		offer.Part, offer.Parts = uint32(part), uint32(a.parts)
 		report := progress
 		if part > 0 {
-			report = func(int64) {} // Every receipt describes the whole build.
+			report = func(*api.Receipt) {} // Every receipt describes the whole build.
 		}
 		uploads.Go(func() error { return (&upload{attempt: a}).run(ctx, id, store, offer, report) })
 	}
@@ -87,7 +87,7 @@ type upload struct {
 }
 
 func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node, offer *api.Offer,
-	progress func(doneBytes int64)) (err error) {
+	progress func(*api.Receipt)) (err error) {
 	dialling, cancel := context.WithTimeout(ctx, fleet.LinkTimeout)
 	u.conn, err = wire.Dial(dialling, id, store, wire.Upload)
 	cancel()
@@ -116,12 +116,12 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 		case receipt.Failure != "":
 			return errors.New(receipt.Failure)
 		}
-		progress(receipt.DoneBytes)
+		progress(receipt)
 		if receipt.Stored {
 			return nil
 		}
-		if receipt.DoneBytes > done {
-			done, lastProgress = receipt.DoneBytes, time.Now()
+		if workDone(receipt) > done {
+			done, lastProgress = workDone(receipt), time.Now()
 		}
 		if len(receipt.Lacks) > 0 {
 			rounds++
@@ -137,6 +137,9 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 	}
 	return fmt.Errorf("%w for %v", errStalled, u.patience)
 }
+
+// workDone rises while a store makes progress, which includes passing a build on to a slow bucket.
+func workDone(r *api.Receipt) int64 { return r.DoneBytes + r.BucketBytes }
 
 // sendChunks sends these chunks. It does not report network errors, which run sees when it reads the next receipt.
 //

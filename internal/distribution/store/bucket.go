@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"gocloud.dev/blob"
@@ -36,6 +39,7 @@ type remoteBucket struct {
 	bucket   *blob.Bucket
 	requests chan struct{} // a semaphore
 	claimed  chan struct{} // closed once the bucket is known to be this store's
+	written  sync.Map      // by build, an *atomic.Int64 with the bytes that have been written
 }
 
 var errNoObject = errors.New("not in the bucket")
@@ -84,7 +88,22 @@ func (r *remoteBucket) read(ctx context.Context, key string, maxBytes int) ([]by
 func (r *remoteBucket) write(ctx context.Context, key string, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return r.bucket.WriteAll(ctx, key, data, &blob.WriterOptions{ContentType: "application/octet-stream"})
+	err := r.bucket.WriteAll(ctx, key, data, &blob.WriterOptions{ContentType: "application/octet-stream"})
+	if err == nil {
+		count, _ := r.written.LoadOrStore(path.Base(path.Dir(key)), new(atomic.Int64))
+		count.(*atomic.Int64).Add(int64(len(data)))
+	}
+	return err
+}
+
+// writtenBytes is how much of a build this process has written to the bucket, which may be nil.
+func (r *remoteBucket) writtenBytes(build string) int64 {
+	if r != nil {
+		if count, ok := r.written.Load(build); ok {
+			return count.(*atomic.Int64).Load()
+		}
+	}
+	return 0
 }
 
 func (r *remoteBucket) delete(ctx context.Context, key string) error {
@@ -120,6 +139,7 @@ func (r *remoteBucket) builds(ctx context.Context) ([]string, error) {
 // remove deletes a build, unless there is anything beside it that a store would not have written. Other tools name
 // folders after hashes too.
 func (r *remoteBucket) remove(ctx context.Context, build string) error {
+	r.written.Delete(build)
 	names, err := r.list(ctx, key(build, ""))
 	if err != nil {
 		return err

@@ -108,7 +108,11 @@ func (s *store) serveUpload(ctx context.Context, conn *wire.Conn) {
 	for {
 		select {
 		case <-tick.C:
-			if sendReceipt(conn, &api.Receipt{DoneBytes: u.doneBytes()}) != nil {
+			progress := &api.Receipt{DoneBytes: u.doneBytes()}
+			if u.copy.Load() != nil {
+				progress.BucketBytes = s.remote.writtenBytes(u.build)
+			}
+			if sendReceipt(conn, progress) != nil {
 				tick.Stop()
 				conn.Close()
 				close(u.gone)
@@ -138,9 +142,10 @@ func sendReceipt(conn *wire.Conn, r *api.Receipt) error {
 
 // An upload is one connection from a publisher.
 type upload struct {
-	conn *wire.Conn
-	copy atomic.Pointer[cache.Copy] // nil until the offer has been accepted
-	gone chan struct{}              // closed if the publisher stops listening
+	conn  *wire.Conn
+	copy  atomic.Pointer[cache.Copy] // nil until the offer has been accepted
+	build string                     // set before copy
+	gone  chan struct{}              // closed if the publisher stops listening
 	// The connection is asked only for the chunks whose number modulo parts is part.
 	part, parts int
 }
@@ -173,6 +178,7 @@ func (s *store) receiveBuild(ctx context.Context, u *upload) error {
 	if err != nil {
 		return err
 	}
+	u.build = m.ID()
 	u.copy.Store(c)
 	u.part, u.parts = int(offer.Part), int(max(offer.Parts, 1))
 	if repeated && u.part == 0 {

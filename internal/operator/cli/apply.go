@@ -26,7 +26,7 @@ type application struct {
 
 func (a *app) applyCommand() *cobra.Command {
 	var retry, hold, allowStop, takeBack bool
-	var ifVersion int
+	var ifVersion int32
 	c := a.order("apply FILE", "Create or change the services in a file", func(ctx context.Context, key string, args []string) error {
 		services, err := servicefile.ReadAll(args[0])
 		if err != nil {
@@ -82,7 +82,7 @@ func (a *app) applyCommand() *cobra.Command {
 	})
 	holdFlag(c, &hold)
 	c.Flags().BoolVar(&takeBack, "take-back", false, "apply a file that undoes another operator's recent change")
-	c.Flags().IntVar(&ifVersion, "if-version", -1, "apply only if the service is still at the `version` that plan showed")
+	c.Flags().Int32Var(&ifVersion, "if-version", -1, "apply only if the service is still at the `version` that plan showed")
 	c.Flags().BoolVar(&retry, "retry", false, "lift every bar that was set under other settings than the file's")
 	c.Flags().BoolVar(&allowStop, "allow-stop", false, "apply a hosts section that stops the service on most of its hosts")
 	return c

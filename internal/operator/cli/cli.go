@@ -73,6 +73,7 @@ func Main() int {
 
 	exit, ran := errors.AsType[*exitError](err)
 	if !ran {
+		a.json = a.json || slices.Contains(os.Args, "--json") // The mistake may have come before that flag was read.
 		exit = &exitError{ExitUsage, fmt.Errorf("%w\nSee `%s --help`", err, cmd.CommandPath())}
 	}
 	if exit.code == ExitUnknown && a.key != "" && !strings.Contains(fmt.Sprint(exit.err), "--key "+a.key) {

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+	"github.com/fleetwave/fleetwave/internal/support/filelock"
 	"github.com/fleetwave/fleetwave/internal/support/realpath"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
@@ -50,15 +51,40 @@ func loadContexts() (*contexts, error) {
 	return c, nil
 }
 
-func (c *contexts) save() error {
-	text, err := json.MarshalIndent(c, "", "  ")
+// changeContexts edits the saved contexts under a lock, since jobs that share a home may do so at the same time.
+func changeContexts(edit func(*contexts) error) (*contexts, error) {
+	c, err := loadContexts()
 	if err == nil {
 		err = atomicfile.MkdirAll(filepath.Dir(c.path), 0o700)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return atomicfile.WriteFile(c.path, append(text, '\n'), 0o600)
+	lock, err := os.OpenFile(c.path+".lock", os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if err := filelock.Lock(lock); err != nil {
+		return nil, err
+	}
+	if c, err = loadContexts(); err == nil {
+		err = edit(c)
+	}
+	if err != nil {
+		return nil, err
+	}
+	text, _ := json.MarshalIndent(c, "", "  ") // It has only strings.
+	return c, atomicfile.WriteFile(c.path, append(text, '\n'), 0o600)
+}
+
+// makeCurrent saves a context, and makes it the current one.
+func makeCurrent(name, dir string) error {
+	_, err := changeContexts(func(c *contexts) error {
+		c.Current, c.Folders[name] = name, dir
+		return nil
+	})
+	return err
 }
 
 func (c *contexts) folder(name string) (string, error) {
@@ -108,14 +134,8 @@ func completeContexts(*cobra.Command, []string, string) ([]string, cobra.ShellCo
 func (a *app) contextCommand() *cobra.Command {
 	change := func(use, short string, edit func(saved *contexts, args []string) error) *cobra.Command {
 		return command(use, short, func(_ context.Context, args []string) error {
-			saved, err := loadContexts()
+			saved, err := changeContexts(func(saved *contexts) error { return edit(saved, args) })
 			if err != nil {
-				return err
-			}
-			if err := edit(saved, args); err != nil {
-				return err
-			}
-			if err := saved.save(); err != nil {
 				return err
 			}
 			return a.showContexts(saved)

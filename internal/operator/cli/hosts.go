@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -232,12 +234,27 @@ func (a *app) labelCommand() *cobra.Command {
 }
 
 // leaveCommand is run on a host, with the host's own credentials.
+// askedToLeaveFile is in the identity folder of a host whose call to leave may have been carried out.
+const askedToLeaveFile = "asked-to-leave"
+
 func (a *app) leaveCommand() *cobra.Command {
 	return command("leave", "Retire this host for good, as its machine shuts down", a.connected(func(ctx context.Context, _ []string) error {
 		a.givesOrder = true
 		done, err := a.client.Leave(ctx, &api.LeaveRequest{})
-		// Leaving revokes the key, which closes the connection. So the answer is often the refusal of a repeated call.
+		// Leaving revokes the key, which closes the connection. So the answer is often the refusal of a repeated call. But an admin may
+		// have revoked the key instead, so that means success only if some call with this key may have been carried out.
+		asked := filepath.Join(a.id.Dir(), askedToLeaveFile)
+		mayHaveLeft := !client.Refused(err)
+		if mayHaveLeft {
+			_ = os.WriteFile(asked, nil, 0o600) // Without it, only a repeat of this command fails.
+		} else if _, missing := os.Stat(asked); missing == nil {
+			mayHaveLeft = true
+		}
 		if connect.CodeOf(err) == connect.CodeUnauthenticated && strings.Contains(err.Error(), identity.ErrRevoked.Error()) {
+			if !mayHaveLeft {
+				return refusedError(fmt.Errorf("this host's key has been revoked, so it cannot leave by itself: "+
+					"it counts until an admin has run `fleetwave hosts retire %s`", a.id.Node().Name))
+			}
 			done, err = &api.Done{}, nil
 		}
 		if client.Refused(err) {

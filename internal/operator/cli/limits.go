@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func (a *app) limitsCommand() *cobra.Command {
@@ -30,15 +31,16 @@ func (a *app) limitsCommand() *cobra.Command {
 	)
 	set = a.order("set", "Change the given caps, in Mbit/s; 0 removes a cap",
 		func(ctx context.Context, key string, _ []string) error {
-			limits, err := a.currentLimits(ctx)
+			before, err := a.currentLimits(ctx)
 			if err != nil {
 				return refusedError(err)
 			}
+			limits := &api.Limits{}
 			if set.Flags().Changed("host") {
-				limits.HostMbit = host
+				limits.HostMbit, limits.Only = host, append(limits.Only, "host")
 			}
 			if set.Flags().Changed("wan") {
-				limits.WanMbit = wan
+				limits.WanMbit, limits.Only = wan, append(limits.Only, "wan")
 			}
 			for _, link := range links {
 				if err := setLink(limits, link); err != nil {
@@ -48,7 +50,10 @@ func (a *app) limitsCommand() *cobra.Command {
 			if _, err := a.client.SetLimits(ctx, &api.SetLimitsRequest{Key: key, Limits: limits}); err != nil {
 				return orderError(err, key)
 			}
-			return a.showLimits(limits)
+			if now, err := a.currentLimits(ctx); err == nil {
+				return a.showLimits(now)
+			}
+			return a.showLimits(fleet.ChangeCaps(before, limits))
 		})
 	set.Flags().Float64Var(&host, "host", 0, "the cap for each host, in `Mbit/s`")
 	set.Flags().Float64Var(&wan, "wan", 0, "the cap between each pair of regions, in `Mbit/s`")
@@ -73,9 +78,10 @@ func setLink(limits *api.Limits, spec string) error {
 	if !hasValue || !isPair || value != "" && err != nil {
 		return usageError("--link %s must be REGION,REGION=MBIT", spec)
 	}
-	limits.WanOverrides = slices.DeleteFunc(limits.WanOverrides, func(l *api.WanLimit) bool {
-		return l.RegionA == a && l.RegionB == b || l.RegionA == b && l.RegionB == a
-	})
+	if slices.Contains(limits.Only, a+","+b) || slices.Contains(limits.Only, b+","+a) {
+		return usageError("--link is given twice for %s", pair)
+	}
+	limits.Only = append(limits.Only, pair)
 	if value != "" {
 		limits.WanOverrides = append(limits.WanOverrides, &api.WanLimit{RegionA: a, RegionB: b, Mbit: mbit})
 	}

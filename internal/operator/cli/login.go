@@ -97,8 +97,7 @@ func (l *login) chooseFolder() (dir string, remember func() (string, error), err
 		dir = saved.Folders[name]
 	}
 	remember = func() (string, error) {
-		saved.Current, saved.Folders[name] = name, dir
-		return "The current context is " + name + ".", saved.save()
+		return "The current context is " + name + ".", makeCurrent(name, dir)
 	}
 	return dir, remember, fleet.CheckName("context", name)
 }

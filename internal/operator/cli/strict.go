@@ -63,7 +63,7 @@ func checkFlagValue(flag *pflag.Flag, value string) error {
 		return fmt.Errorf("--%s has an empty value: give it one, or leave the flag out", flag.Name)
 	case (kind == "stringSlice" || kind == "stringToString") && strings.ContainsAny(value, "\r\n"): // Only the first line would be read.
 		return fmt.Errorf("--%s has several lines: repeat the flag for each value", flag.Name)
-	case slices.Contains([]string{"int", "int64", "duration"}, kind) && strings.HasPrefix(value, "-"):
+	case slices.Contains([]string{"int", "int32", "int64", "duration"}, kind) && strings.HasPrefix(value, "-"):
 		return fmt.Errorf("--%s cannot be negative", flag.Name)
 	case kind == "duration" && flag.Name != "bake": // A bake of zero is taken at its word.
 		if d, _ := time.ParseDuration(value); d < time.Millisecond {

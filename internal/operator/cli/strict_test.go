@@ -70,6 +70,7 @@ func TestValuesThatWouldBeTakenForNoneAreRefused(t *testing.T) {
 		"where abcd --wait 0s":                             "at least 1ms",
 		"where abcd --wait -5s":                            "negative",
 		"where abcd -s api --service web":                  "takes one value",
+		"apply f --if-version 4294967297":                  "out of range",
 		"apply f --if-version -1":                          "negative",
 		"token create --role view --ttl 5us":               "at least 1ms",
 		"token create --role view --service a,":            "empty",
@@ -90,9 +91,7 @@ func TestValuesThatWouldBeTakenForNoneAreRefused(t *testing.T) {
 
 func TestAnEmptyIdentityVariableDoesNotMeanTheCurrentContext(t *testing.T) {
 	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
-	saved, _ := loadContexts()
-	saved.Current, saved.Folders["production"] = "production", "/keys"
-	if err := saved.save(); err != nil {
+	if err := makeCurrent("production", "/keys"); err != nil {
 		t.Fatal(err)
 	}
 	t.Setenv(identityEnv, "")

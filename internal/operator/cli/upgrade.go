@@ -58,7 +58,7 @@ func (a *app) upgradeCommand() *cobra.Command {
 				return refusedError(err)
 			}
 			a.preparations = a.client.CarriedOut()
-			request.Key = key
+			request.Key, request.Policy = key, spec.Policy
 			return a.ship(ctx, &request, []string{build}, &programFlags{}, detach)
 		})
 	c.Flags().Float64SliceVar(&waves, "waves", []float64{1, 10, 100}, "the `percentages` of hosts that each wave reaches, ending in 100")

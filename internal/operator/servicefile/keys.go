@@ -38,9 +38,9 @@ func sourceFields(s *api.Source) fields {
 		// Every commit on its first-parent line ships. Default: `main`.
 		"branch": text(&s.Branch),
 		// Run by `bash -e -o pipefail` in a new checkout. Leave it out, with `output`, if your own CI builds.
-		"build": text(&s.BuildCommand),
+		"build": textOrNone(&s.BuildCommand),
 		// The file or folder that the build leaves. A symlink or the whole checkout is uploaded without deltas.
-		"output": text(&s.Output),
+		"output": textOrNone(&s.Output),
 		// Run once the output is hashed, such as `sha256sum -c out.sums`. After a failure the commit is built once more.
 		"verify": text(&s.VerifyCommand),
 		// What an image that the build leaves must be for, such as `linux/arm64`. Default: the builder's own.
@@ -364,7 +364,17 @@ func sections[T any](into *[]*T, table func(*T) fields) func(value) {
 	}
 }
 
-func text(into *string) func(value) { return func(v value) { *into = v.text() } }
+// text refuses "", which the API would take for "use the default". A template leaves that when its variable is not set.
+func text(into *string) func(value) {
+	return func(v value) {
+		if *into = v.text(); strings.TrimSpace(*into) == "" {
+			v.complain("is empty: give it a value, or leave it out")
+		}
+	}
+}
+
+// textOrNone is for a key that has no default, and whose absence another key must agree with.
+func textOrNone(into *string) func(value) { return func(v value) { *into = v.text() } }
 
 // positiveMillis refuses zero, which the API would take for "use the default".
 func positiveMillis(into *int64) func(value) { return func(v value) { *into = v.millis(1) } }
@@ -377,8 +387,9 @@ func command(into *[]string) func(value) {
 	return func(v value) {
 		if v.isList() {
 			*into = v.texts()
-		} else if line := strings.TrimSpace(v.text()); line == "" || plainWords.MatchString(line) &&
-			!strings.HasPrefix(line, "exec ") {
+		} else if line := strings.TrimSpace(v.text()); line == "" {
+			v.complain("is empty: give it a value, or leave it out")
+		} else if plainWords.MatchString(line) && !strings.HasPrefix(line, "exec ") {
 			*into = strings.Fields(line)
 		} else {
 			*into = []string{"/bin/sh", "-c", line}

@@ -96,6 +96,11 @@ func TestProvidersWithOneIssuerAreToldApartByTheAudience(t *testing.T) {
 		}
 	}
 
+	both := is.token(object{"aud": []string{"jobs", "fleetwave"}, "azp": "fleetwave"})
+	if account, _, err := v.Verify(t.Context(), []*api.Provider{access.Providers[1], access.Providers[0]}, both); account.Provider != "people" {
+		t.Errorf("a person's token for both audiences is taken for one of %q (%v)", account.Provider, err)
+	}
+
 	access.Providers[1].Audience = "fleetwave"
 	if fleet.CheckAccess(access) == nil {
 		t.Error("two providers may have the same issuer and audience")
@@ -112,6 +117,7 @@ func TestGroupsAreFoundOrTheirAbsenceIsExplained(t *testing.T) {
 	}{
 		"nested":         {"realm.roles", object{"realm": object{"roles": []string{"ops"}}}, []string{"ops"}, ""},
 		"a name with .":  {"a.b", object{"a": object{"b": "nested"}, "a.b": "real"}, []string{"real"}, ""},
+		"numbers":        {"groups", object{"groups": []any{4711, "ops"}}, []string{"4711", "ops"}, ""},
 		"in no group":    {"groups", object{"groups": []string{}}, nil, ""},
 		"too many":       {"groups", object{"_claim_names": object{"groups": "src1"}, "_claim_sources": object{"src1": object{}}}, nil, "too many groups"},
 		"somewhere else": {"groups", object{"realm": object{"roles": []string{"ops"}}}, nil, "realm.roles"},

@@ -78,11 +78,11 @@ func (v *Verifier) Verify(ctx context.Context, providers []*api.Provider, idToke
 }
 
 // claimedProvider reads a token's issuer without verifying it, to learn whose keys to verify it with. Providers that share an issuer
-// are told apart by the audience.
+// are told apart by the audience, and then by the client that the token was issued to.
 func claimedProvider(providers []*api.Provider, idToken string) (*api.Provider, error) {
 	var claims struct {
-		Iss string
-		Aud json.RawMessage
+		Iss, Azp string
+		Aud      json.RawMessage
 	}
 	parts := strings.Split(idToken, ".")
 	if len(parts) != 3 {
@@ -94,6 +94,11 @@ func claimedProvider(providers []*api.Provider, idToken string) (*api.Provider, 
 	}
 	var wanted []string
 	audience := texts(claims.Aud)
+	for _, provider := range providers {
+		if provider.Issuer == claims.Iss && slices.Contains(audience, provider.Audience) && claims.Azp != "" && claims.Azp == provider.ClientId {
+			return provider, nil
+		}
+	}
 	for _, provider := range providers {
 		if provider.Issuer != claims.Iss {
 			continue
@@ -110,10 +115,14 @@ func claimedProvider(providers []*api.Provider, idToken string) (*api.Provider, 
 	return nil, fmt.Errorf("the ID token is from %.200q, which is not a provider of this fleet: see `fleetwave access`", claims.Iss)
 }
 
-// texts reads a claim that is a list of strings, or a single value.
+// texts reads a claim that is a list, or a single value.
 func texts(claim json.RawMessage) (list []string) {
-	if len(claim) > 0 && json.Unmarshal(claim, &list) != nil {
+	var items []json.RawMessage
+	if len(claim) > 0 && json.Unmarshal(claim, &items) != nil {
 		return []string{text(claim)}
+	}
+	for _, item := range items {
+		list = append(list, text(item))
 	}
 	return list
 }

@@ -1,0 +1,13 @@
+# OR39: a repeated `limits set` was refused as another order
+
+**Found by** a tester (a model), in "orders".
+
+**How it showed.** That was after another cap had changed.
+
+**Cause.** The command read all caps, and sent all back.
+
+**Fix.** The order names the caps that it changes. A version would refuse one of two orders that do not conflict.
+
+**Cost.** Controllers of 0.3.0 refuse this order from the new command.
+
+**Test.** `TestAnOrderChangesOnlyTheCapsThatItNames`
