@@ -1024,6 +1024,10 @@ type ServiceOrder struct {
 	FrozenBecause string `protobuf:"bytes,680,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
 	// For Thaw: commits may ship although the stable build is none of theirs, so they may lack its fix.
 	ReplaceHotfix bool `protobuf:"varint,580,opt,name=replace_hotfix,json=replaceHotfix,proto3" json:"replace_hotfix,omitempty"`
+	// For Thaw: commits that an operator has rolled back may ship again, although nothing has been merged, held or reverted since.
+	ShipAgain bool `protobuf:"varint,581,opt,name=ship_again,json=shipAgain,proto3" json:"ship_again,omitempty"`
+	// For Thaw: it may end the freezes of several operators.
+	All           bool `protobuf:"varint,582,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1089,6 +1093,20 @@ func (x *ServiceOrder) GetFrozenBecause() string {
 func (x *ServiceOrder) GetReplaceHotfix() bool {
 	if x != nil {
 		return x.ReplaceHotfix
+	}
+	return false
+}
+
+func (x *ServiceOrder) GetShipAgain() bool {
+	if x != nil {
+		return x.ShipAgain
+	}
+	return false
+}
+
+func (x *ServiceOrder) GetAll() bool {
+	if x != nil {
+		return x.All
 	}
 	return false
 }
@@ -1175,9 +1193,11 @@ type GetServiceResponse struct {
 	// What a rollback can go to, newest first. ListServices leaves them out.
 	EarlierReleases []*Release `protobuf:"bytes,580,rep,name=earlier_releases,json=earlierReleases,proto3" json:"earlier_releases,omitempty"`
 	// The service gives out no goal until Keep is called.
-	AwaitsKeep    bool `protobuf:"varint,581,opt,name=awaits_keep,json=awaitsKeep,proto3" json:"awaits_keep,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwaitsKeep bool `protobuf:"varint,581,opt,name=awaits_keep,json=awaitsKeep,proto3" json:"awaits_keep,omitempty"`
+	// While a rollback has it frozen: the commits of that rollback that will ship again after a thaw.
+	RolledBackCommits []string `protobuf:"bytes,590,rep,name=rolled_back_commits,json=rolledBackCommits,proto3" json:"rolled_back_commits,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetServiceResponse) Reset() {
@@ -1327,6 +1347,13 @@ func (x *GetServiceResponse) GetAwaitsKeep() bool {
 		return x.AwaitsKeep
 	}
 	return false
+}
+
+func (x *GetServiceResponse) GetRolledBackCommits() []string {
+	if x != nil {
+		return x.RolledBackCommits
+	}
+	return nil
 }
 
 type BarredBuild struct {
@@ -1542,8 +1569,10 @@ type PendingSettings struct {
 	DueRevision uint32 `protobuf:"varint,8,opt,name=due_revision,json=dueRevision,proto3" json:"due_revision,omitempty"`
 	// The secrets whose newest version waits for the newest file, because the settings in use would give it to hosts that this file leaves out.
 	WithheldSecrets []string `protobuf:"bytes,9,rep,name=withheld_secrets,json=withheldSecrets,proto3" json:"withheld_secrets,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The revisions that will be tried again by themselves, after a rollout that did not succeed.
+	RetriedRevisions []uint32 `protobuf:"varint,10,rep,packed,name=retried_revisions,json=retriedRevisions,proto3" json:"retried_revisions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PendingSettings) Reset() {
@@ -1635,6 +1664,13 @@ func (x *PendingSettings) GetDueRevision() uint32 {
 func (x *PendingSettings) GetWithheldSecrets() []string {
 	if x != nil {
 		return x.WithheldSecrets
+	}
+	return nil
+}
+
+func (x *PendingSettings) GetRetriedRevisions() []uint32 {
+	if x != nil {
+		return x.RetriedRevisions
 	}
 	return nil
 }
@@ -7834,17 +7870,20 @@ const file_control_proto_rawDesc = "" +
 	"\x06values\x18\x01 \x03(\v2..fleetwave.v1.FetchSecretsResponse.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xa2\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd5\x01\n" +
 	"\fServiceOrder\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
 	"\x0efrozen_because\x18\xa8\x05 \x01(\tR\rfrozenBecause\x12&\n" +
-	"\x0ereplace_hotfix\x18\xc4\x04 \x01(\bR\rreplaceHotfix\"N\n" +
+	"\x0ereplace_hotfix\x18\xc4\x04 \x01(\bR\rreplaceHotfix\x12\x1e\n" +
+	"\n" +
+	"ship_again\x18\xc5\x04 \x01(\bR\tshipAgain\x12\x11\n" +
+	"\x03all\x18\xc6\x04 \x01(\bR\x03all\"N\n" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\xea\x05\n" +
+	"withBranch\"\x9b\x06\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -7864,7 +7903,8 @@ const file_control_proto_rawDesc = "" +
 	"\ffile_version\x18\xa8\x05 \x01(\rR\vfileVersion\x12A\n" +
 	"\x10earlier_releases\x18\xc4\x04 \x03(\v2\x15.fleetwave.v1.ReleaseR\x0fearlierReleases\x12 \n" +
 	"\vawaits_keep\x18\xc5\x04 \x01(\bR\n" +
-	"awaitsKeepB\x15\n" +
+	"awaitsKeep\x12/\n" +
+	"\x13rolled_back_commits\x18\xce\x04 \x03(\tR\x11rolledBackCommitsB\x15\n" +
 	"\x13_branch_read_ms_ago\"p\n" +
 	"\vBarredBuild\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
@@ -7883,7 +7923,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\"\xb6\x02\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\"\xe3\x02\n" +
 	"\x0fPendingSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x18\n" +
 	"\achanges\x18\x02 \x03(\tR\achanges\x12%\n" +
@@ -7893,7 +7933,9 @@ const file_control_proto_rawDesc = "" +
 	"\x10rejected_secrets\x18\x06 \x03(\tR\x0frejectedSecrets\x12\x16\n" +
 	"\x06frozen\x18\a \x01(\bR\x06frozen\x12!\n" +
 	"\fdue_revision\x18\b \x01(\rR\vdueRevision\x12)\n" +
-	"\x10withheld_secrets\x18\t \x03(\tR\x0fwithheldSecrets\"\x15\n" +
+	"\x10withheld_secrets\x18\t \x03(\tR\x0fwithheldSecrets\x12+\n" +
+	"\x11retried_revisions\x18\n" +
+	" \x03(\rR\x10retriedRevisions\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
 	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\xe3\x01\n" +

@@ -3071,6 +3071,8 @@ type ServiceRecord struct {
 	GaveWayIndex  uint64 `protobuf:"varint,421,opt,name=gave_way_index,json=gaveWayIndex,proto3" json:"gave_way_index,omitempty"`
 	Deleted       bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	FrozenBecause string `protobuf:"bytes,5,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
+	// The operators who have ordered the present freeze.
+	FrozenBy []string `protobuf:"bytes,590,rep,name=frozen_by,json=frozenBy,proto3" json:"frozen_by,omitempty"`
 	// Oldest first. Only the last can be running.
 	Rollouts []*Rollout `protobuf:"bytes,6,rep,name=rollouts,proto3" json:"rollouts,omitempty"`
 	// The newest rollout's policy with the logins of its comparisons, if it has any. Rollouts are shown to many, so theirs are hidden.
@@ -3257,6 +3259,13 @@ func (x *ServiceRecord) GetFrozenBecause() string {
 		return x.FrozenBecause
 	}
 	return ""
+}
+
+func (x *ServiceRecord) GetFrozenBy() []string {
+	if x != nil {
+		return x.FrozenBy
+	}
+	return nil
 }
 
 func (x *ServiceRecord) GetRollouts() []*Rollout {
@@ -5363,7 +5372,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xa2\x12\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xc0\x12\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -5377,7 +5386,8 @@ const file_log_proto_rawDesc = "" +
 	"\x13provisional_endings\x18\xa4\x03 \x03(\tR\x12provisionalEndings\x12%\n" +
 	"\x0egave_way_index\x18\xa5\x03 \x01(\x04R\fgaveWayIndex\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12%\n" +
-	"\x0efrozen_because\x18\x05 \x01(\tR\rfrozenBecause\x121\n" +
+	"\x0efrozen_because\x18\x05 \x01(\tR\rfrozenBecause\x12\x1c\n" +
+	"\tfrozen_by\x18\xce\x04 \x03(\tR\bfrozenBy\x121\n" +
 	"\brollouts\x18\x06 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\x12B\n" +
 	"\x12policy_with_logins\x18\x12 \x01(\v2\x14.fleetwave.v1.PolicyR\x10policyWithLogins\x12\x1d\n" +
 	"\n" +
