@@ -166,6 +166,13 @@ func decideBoot(e evidence) bootDecision {
 		return wait("most controllers have lost their data, so only the stores can tell whether the rest have all of it, " +
 			"and not every store answers")
 	}
+	// An empty peer vouches for nothing. Together with the absent ones, several may have been the majority that had a decision.
+	if away := e.absent(slices.Clone(voters)); empty > 1 && len(away) > 0 && empty+len(away) > len(voters)/2 && !hasLeader {
+		if why := e.whyWitnessesCannotVouch(stores); why != "" {
+			return wait("%d controllers have lost their data, so without %s only the stores can tell whether the rest have all of it, and %s",
+				empty, list(away), why)
+		}
+	}
 	grace := time.Duration(0)
 	switch {
 	case alone && len(stores) == 0:
@@ -233,6 +240,9 @@ func (e evidence) whyWitnessesCannotVouch(stores []string) string {
 		if !slices.Contains(stores, name) {
 			return fmt.Sprintf("store %s, now retired, may have had the last mark", name)
 		}
+	}
+	if e.highestMark().StoreRetirements < e.memberList.GetStoreRetirements() {
+		return "a store that has been retired since the others were last marked may have had the last mark"
 	}
 	return ""
 }

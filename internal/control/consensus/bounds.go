@@ -85,7 +85,7 @@ func (r *replica) keepBounds() {
 // later leader goes on from it. An operator's word does not make sure of that.
 func (t *Term) ShareClock(clock Clock) {
 	t.mu.Lock()
-	waived := t.waived
+	waived := t.waivedAt > 0
 	t.mu.Unlock()
 	now := t.r.boot()
 	if reading := int64(clock(now)); t.ctx.Err() == nil && !waived {
@@ -101,6 +101,16 @@ func (t *Term) Behind(clock Clock) (least, most time.Duration, known bool) {
 		return 0, 0, false
 	}
 	return max(0, time.Duration(b.LeastNs)-clock(now)), max(0, time.Duration(b.MostNs)-clock(now)), true
+}
+
+// SurelyLacks returns the least time that this leader's clock lacks, although no entry has been lost. A controller that restarts
+// takes up the time of its last entry, and only the others can tell it how long ago that was.
+func (t *Term) SurelyLacks(clock Clock) time.Duration {
+	b, now := t.r.bounds.read()
+	if t.LostEntries || b == nil || b.Term != t.lastCommandTerm {
+		return 0
+	}
+	return max(0, time.Duration(b.LeastNs)-clock(now))
 }
 
 // ClockRan reports whether some controller has stayed up since it heard, within boundsLast, from a leader of this log. Otherwise the

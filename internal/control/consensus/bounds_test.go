@@ -172,3 +172,19 @@ func TestALeaderKnowsThatTheClockRanUnlessEveryControllerHasRestarted(t *testing
 		}
 	})
 }
+
+func TestControllersThatRestartInTurnLoseNoTime(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, standard, func(t *testing.T, w *world) {
+		a, b, c, _, _ := w.cast()
+		zero := time.Now()
+		w.mustTerm().ShareClock(stopped)
+		for _, restarted := range []*box{c, b, a} {
+			time.Sleep(ample)
+			w.restartOn(restarted, restarted.disk.read())
+		}
+		if lacks, passed := w.mustTerm().SurelyLacks(stopped), time.Since(zero); lacks > passed || lacks < passed*9/10 {
+			t.Errorf("a clock that has stood still for %v is advanced by %v", passed, lacks)
+		}
+	})
+}

@@ -35,7 +35,9 @@ type durability struct {
 	// majorityList is a member list that a majority is known to have saved. Only marks in its stores count, because those are
 	// the stores that a booting controller is sure to ask.
 	majorityList *api.MemberList
-	waived       bool          // an operator has declared committed entries durable for this term
+	// waivedAt is the committed index at which an operator declared committed entries durable, or zero. That covers one outage,
+	// which is over once that entry is truly durable.
+	waivedAt     uint64
 	waitingSince time.Time     // since when durable has been below committed without rising, or zero
 	changed      chan struct{} // closed when committed or durable rises
 	announced    [2]uint64     // committed and durable when changed was last replaced
@@ -81,12 +83,20 @@ func (t *Term) noteHeld(follower string, index uint64) { t.update(func() { t.hel
 
 // updateDurable recomputes the durable index, and wakes those who wait for it.
 func (t *Term) updateDurable() {
+	if t.waivedAt > 0 && t.trulyDurable() >= t.waivedAt {
+		t.waivedAt = 0
+		t.r.log.Info("decisions are durable again, so the overrule has ended", "term", t.Number)
+	}
 	if t.durable < t.committed {
 		if t.first == 0 {
 			t.first = t.committed
 		}
+		index := t.trulyDurable()
+		if t.waivedAt > 0 {
+			index = t.committed
+		}
 		// As in Raft's commit rule, an entry from an earlier term is safe only once an entry of this term after it is.
-		if index := min(t.committed, max(t.onExtraController(), t.inStore())); index >= t.first && index > t.durable {
+		if index >= t.first && index > t.durable {
 			t.durable, t.waitingSince = index, time.Time{}
 		}
 	}
@@ -97,6 +107,11 @@ func (t *Term) updateDurable() {
 		close(t.changed)
 		t.announced, t.changed = now, make(chan struct{})
 	}
+}
+
+// trulyDurable is the highest index that is durable without an operator's word.
+func (t *Term) trulyDurable() uint64 {
+	return min(t.committed, max(t.onExtraController(), t.inStore()))
 }
 
 // onExtraController returns the highest index that one controller more than a majority holds, so that every majority
@@ -121,7 +136,7 @@ func (t *Term) onExtraController() uint64 {
 func (t *Term) inStore() (highest uint64) {
 	stores := names(t.majorityList, api.Role_ROLE_STORE)
 	// In a fleet with no stores, witnesses never vouch, so committed entries cannot be lost.
-	if t.waived || t.majorityList != nil && len(stores) == 0 {
+	if t.majorityList != nil && len(stores) == 0 {
 		return t.committed
 	}
 	for _, name := range stores {
@@ -159,13 +174,13 @@ func (t *Term) noteRefusal(store string, err error) {
 	}
 }
 
-// waive treats committed entries as durable from now on. It does nothing, and returns false, unless some have been held
+// waive treats committed entries as durable until the outage ends. It does nothing, and returns false, unless some have been held
 // back.
 func (t *Term) waive() bool {
 	if t.notDurable() == "" {
 		return false
 	}
-	t.update(func() { t.waived = true })
+	t.update(func() { t.waivedAt = t.committed })
 	return true
 }
 
@@ -195,10 +210,9 @@ func (t *Term) keepWitnesses() {
 		t.update(func() { t.majorityList = memberList })
 		ctx, cancel := context.WithCancel(t.ctx)
 		var markers sync.WaitGroup
-		stores := names(memberList, api.Role_ROLE_STORE)
 		for _, server := range memberList.GetServers() {
 			if server.Role == api.Role_ROLE_STORE {
-				markers.Go(func() { t.keepMarked(ctx, server, stores) })
+				markers.Go(func() { t.keepMarked(ctx, server, memberList) })
 			}
 		}
 		wait.For(ctx, changed)
@@ -207,8 +221,8 @@ func (t *Term) keepWitnesses() {
 	}
 }
 
-func (t *Term) keepMarked(ctx context.Context, node *api.Node, witnesses []string) {
-	store := node.Name
+func (t *Term) keepMarked(ctx context.Context, node *api.Node, memberList *api.MemberList) {
+	store, witnesses := node.Name, names(memberList, api.Role_ROLE_STORE)
 	defer t.noteRefusal(store, nil)
 	var nonce []byte
 	ours := t.r.foreign == nil
@@ -218,7 +232,7 @@ func (t *Term) keepMarked(ctx context.Context, node *api.Node, witnesses []strin
 			ours = !t.r.foreign(node)
 		}
 		if committed > 0 && ours {
-			mark := t.r.sign(&api.Mark{Term: t.Number, Index: committed, Witnesses: witnesses})
+			mark := t.r.sign(&api.Mark{Term: t.Number, Index: committed, Witnesses: witnesses, StoreRetirements: memberList.StoreRetirements})
 			reply, err := t.r.link(store, wire.Guard).Call(ctx, &api.GuardCall{Probe: true, Mark: mark, Nonce: nonce})
 			t.noteRefusal(store, err)
 			state, err := witness.Verify(t.r.id, reply.GetTestimony())

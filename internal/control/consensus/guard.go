@@ -210,12 +210,12 @@ func (n *Node) raiseTerm(ctx context.Context, term uint64) error {
 }
 
 // Overrule lets a waiting controller start on an operator's authority, with the newest log among the controllers that
-// answer. On a leader that cannot make its decisions durable, it treats them as durable for the rest of the term.
+// answer. On a leader that cannot make its decisions durable, it treats them as durable until they are again.
 // Either can lose decisions that were already confirmed.
 func (n *Node) Overrule() error {
 	if r := n.replica.Load(); r != nil {
 		if t := r.term.Load(); t != nil && t.waive() {
-			n.log.Warn("overruled: decisions count as durable for the rest of this term", "term", t.Number)
+			n.log.Warn("overruled: decisions count as durable until a store or one more controller is back", "term", t.Number)
 			return nil
 		}
 		return ErrNotWaiting
@@ -245,7 +245,14 @@ func (e evidence) overrideTerm(known uint64) uint64 {
 // for a log that an operator has vouched for, and the next term reports LostEntries.
 func (t *Term) Outrank(ctx context.Context, lostTerm uint64) error {
 	t.r.log.Warn("the fleet had got further than this log knows, so the term jumps past that", "term", t.Number, "lost_term", lostTerm)
+	t.r.unvouched.Store(false)
 	return t.r.raiseTerm(ctx, evidence{}.overrideTerm(max(lostTerm, t.Number)))
+}
+
+// Unvouched reports whether this controller is alone, and started with no store to ask. Its disk may then be an old one.
+func (t *Term) Unvouched() bool {
+	voters, _ := t.r.members()
+	return t.r.unvouched.Load() && len(voters) == 1
 }
 
 // submitOverride passes an override to vouch, and waits for the result.

@@ -99,8 +99,8 @@ func (r *replica) receivePreVote(ctx context.Context, req *raft.RequestPreVoteRe
 	}
 	resp := answer.(*raft.RequestPreVoteResponse)
 	// Raft would refuse until its own election timer fired, and then stand for election in vain against the longer log.
-	// Grant the pre-vote at once instead.
-	if r.leaderIsSilent() && req.Term > resp.Term && r.disk.last().below(theirs) {
+	// It would also refuse a candidate that has got its vote in entries which this log lacks. Grant the pre-vote instead.
+	if (r.leaderIsSilent() || r.raft.State() == raft.Candidate) && req.Term > r.raft.CurrentTerm() && r.disk.last().below(theirs) {
 		resp.Granted = true
 	}
 	if resp.Granted {
@@ -123,6 +123,9 @@ func (r *replica) receiveVote(ctx context.Context, req *raft.RequestVoteRequest)
 	r.voting.Store(true)
 	defer r.voting.Store(true)
 	req.LeadershipTransfer = r.leaderIsSilent() // This only stops Raft from refusing because it still has a leader.
+	if r.disk.last().below(position{req.LastLogTerm, req.LastLogIndex}) {
+		req.ID = nil // The longer log knows better who the voters are. Without an id, Raft judges by the log alone.
+	}
 	return r.deliver(ctx, req, nil)
 }
 

@@ -50,6 +50,7 @@ type replica struct {
 	catchUpTo position
 	caughtUp  atomic.Bool // the log has reached catchUpTo at some time during this run
 	voting    atomic.Bool // a candidate that has reached catchUpTo has asked for its vote since watch last looked
+	unvouched atomic.Bool // nobody else could vouch for this run, and no loss has been found since
 
 	arrivals arrivals // the entries that were on the disk count as having arrived when this run began
 
@@ -72,6 +73,7 @@ func (n *Node) startReplica(v bootDecision) (*replica, error) {
 		inbox: make(chan raft.RPC, 1), appending: wait.NewMutex()}
 	r.ctx, r.end = context.WithCancelCause(n.ctx)
 	r.elections.term = r.bootTerm
+	r.unvouched.Store(v.by == byItself)
 	r.arrivals.note(0, n.boot())
 	store := raftDisk{n.disk, r}
 	var err error

@@ -113,7 +113,11 @@ func (w *world) newBox(server *api.Node) *box {
 
 // changeMemberList tells only the leader. The rest hear from it.
 func (w *world) changeMemberList(servers []*api.Node) {
-	w.memberList = &api.MemberList{Version: w.memberList.Version + 1, Servers: servers}
+	old := w.memberList
+	w.memberList = &api.MemberList{Version: old.Version + 1, Servers: servers, StoreRetirements: old.StoreRetirements}
+	if len(names(w.memberList, api.Role_ROLE_STORE)) < len(names(old, api.Role_ROLE_STORE)) {
+		w.memberList.StoreRetirements++
+	}
 	if err := w.mustLead().id.AdoptMemberList(w.authority.Sign(w.memberList)); err != nil {
 		w.t.Fatal(err)
 	}

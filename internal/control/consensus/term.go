@@ -102,12 +102,25 @@ func (r *replica) lead(number uint64) {
 		}
 		t.Start, t.lastCommandTerm = barrier.index, barrier.result.(uint64)
 		t.LostEntries = era(number) > era(t.lastCommandTerm)
-		t.ByStores = t.LostEntries && number%eraTerms < overrideOffset
+		t.ByStores = t.LostEntries && !t.followsAnOperator()
 		r.log.Info("leading", "term", number, "index", t.Start, "lost_entries", t.LostEntries)
 		if wait.Send(t.ctx, r.terms, t) && inherited {
 			t.closeInheritedIntent()
 		}
 	})
+}
+
+// followsAnOperator reports whether an operator began any of the eras since the last command. The stores may have vouched for a
+// later one, and their word says nothing of what the operator gave up.
+func (t *Term) followsAnOperator() bool {
+	for index := t.Start; ; index-- {
+		switch term, known := t.r.disk.termAt(index); {
+		case known && era(term) <= era(t.lastCommandTerm):
+			return false
+		case !known || term%eraTerms >= overrideOffset:
+			return true
+		}
+	}
 }
 
 // Context is done once the node knows that it no longer leads. Another node may already lead before that, which only

@@ -64,8 +64,27 @@ func (r *replica) send(ctx context.Context, to raft.ServerID, protocol string, r
 	}
 	if req.Append != nil {
 		shorten(req.Append)
+		if err := r.awaitRemovalOf(ctx, to, req.Append); err != nil {
+			return nil, err
+		}
 	}
 	return r.link(string(to), protocol).Start(ctx, &api.GuardCall{Raft: encodeRequest(req)})
+}
+
+// awaitRemovalOf holds back the entry that removes a controller from that controller, until it is committed. If that one alone had
+// it when the leader died, it would neither stand for election nor vote for the shorter logs, which still need its vote.
+func (r *replica) awaitRemovalOf(ctx context.Context, to raft.ServerID, req *raft.AppendEntriesRequest) error {
+	for _, entry := range req.Entries {
+		if entry.Type != raft.LogConfiguration || slices.Contains(slices.Concat(split(raft.DecodeConfiguration(entry.Data))), string(to)) {
+			continue
+		}
+		for <-r.ready; r.raft.CommitIndex() < entry.Index; {
+			if !wait.Sleep(ctx, retryEvery/10) || !r.leads(req.Term) {
+				return ErrDeposed
+			}
+		}
+	}
+	return nil
 }
 
 // shorten leaves out the entries beyond maxBatchBytes. Raft reads from the request how far it has got, and sends the rest next.
