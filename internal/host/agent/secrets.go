@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ const (
 	upcomingSecretGap = 500 * time.Microsecond
 	// The pause after a failed request doubles from the first of these to the second.
 	firstSecretPause, maxSecretPause = 200 * time.Millisecond, 15 * time.Second
+	// secretSavePatience is how long a fetched secret waits to be saved before it is used all the same. The disk may hang.
+	secretSavePatience = 2 * time.Second
 )
 
 var errNotFetched = errors.New("it has not been fetched yet")
@@ -50,8 +53,10 @@ type serviceSecrets struct {
 	name   string
 	values map[string][]byte // by id
 	wants  reconcile.SecretWants
-	// unsaved holds the ciphertexts that have not been written yet, by id. Only the service's goroutine uses it.
+	// unsaved holds the ciphertexts that have not been written yet, by id. It has nil for a file that is to be removed.
 	unsaved map[string][]byte
+	// saving is held while the files are being changed. The store's lock is not needed for it.
+	saving  wait.Mutex
 	trouble error // why the last request failed
 	// wake is nil until the service's goroutine has been started.
 	wake chan struct{}
@@ -70,7 +75,7 @@ func (s *secretStore) service(name string) *serviceSecrets {
 	if svc := s.services[name]; svc != nil {
 		return svc
 	}
-	svc := &serviceSecrets{name: name, values: map[string][]byte{}, unsaved: map[string][]byte{}, trouble: errNotFetched}
+	svc := &serviceSecrets{name: name, values: map[string][]byte{}, unsaved: map[string][]byte{}, saving: wait.NewMutex(), trouble: errNotFetched}
 	s.services[name] = svc
 	if s.root == "" {
 		return svc
@@ -173,11 +178,13 @@ func (s *secretStore) fetch(svc *serviceSecrets, ids []string) error {
 	answer, err := controllers.FetchSecrets(s.ctx, &api.FetchSecretsRequest{Service: svc.name, Ids: ids})
 
 	values := map[string][]byte{}
+	s.mu.Lock()
 	for _, id := range ids {
 		if value, err := s.id.OpenSecret(svc.name, id, answer.GetValues()[id]); err == nil {
 			values[id], svc.unsaved[id] = value, answer.Values[id]
 		}
 	}
+	s.mu.Unlock()
 	if err == nil && len(values) == 0 {
 		err = errors.New("the controller's answer cannot be decrypted")
 	}
@@ -194,38 +201,65 @@ func (s *secretStore) fetch(svc *serviceSecrets, ids []string) error {
 	return err
 }
 
-// save writes the fetched secrets to the disk.
+// save brings the files up to date. If that outlasts secretSavePatience, it goes on in the background.
 func (s *secretStore) save(svc *serviceSecrets) error {
+	ctx, cancel := context.WithTimeout(s.ctx, secretSavePatience)
+	defer cancel()
+	if err := svc.saving.Lock(ctx); err != nil {
+		return err
+	}
+	done := make(chan error, 1)
+	go func() {
+		defer svc.saving.Unlock()
+		done <- s.saveAll(svc)
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *secretStore) saveAll(svc *serviceSecrets) (failures error) {
+	s.mu.Lock()
+	changes := maps.Clone(svc.unsaved)
+	s.mu.Unlock()
+	for id, encrypted := range changes {
+		err := s.saveOne(svc.name, id, encrypted)
+		failures = errors.Join(failures, err)
+		s.mu.Lock()
+		if err == nil && bytes.Equal(svc.unsaved[id], encrypted) {
+			delete(svc.unsaved, id)
+		}
+		s.mu.Unlock()
+	}
+	return failures
+}
+
+func (s *secretStore) saveOne(service, id string, encrypted []byte) error {
 	if s.root == "" {
 		return nil
 	}
-	for id, encrypted := range svc.unsaved {
-		if err := atomicfile.MkdirAll(s.path(svc.name, ""), 0o700); err != nil {
-			return err
-		}
-		if err := atomicfile.WriteFile(s.path(svc.name, id), encrypted, 0o600); err != nil {
-			return err
-		}
-		delete(svc.unsaved, id)
+	if encrypted == nil {
+		os.Remove(s.path(service, id))
+		return nil
 	}
-	return nil
+	if err := atomicfile.MkdirAll(s.path(service, ""), 0o700); err != nil {
+		return err
+	}
+	return atomicfile.WriteFile(s.path(service, id), encrypted, 0o600)
 }
 
+// removeUnwanted forgets secrets, and has the next save remove their files.
 func (s *secretStore) removeUnwanted(svc *serviceSecrets) {
-	var removed []string
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	wanted := slices.Concat(svc.wants.Needed, svc.wants.Upcoming)
 	for id := range svc.values {
 		if svc.wants.Complete && !slices.ContainsFunc(wanted, func(ref *api.SecretRef) bool { return ref.Id == id }) {
 			delete(svc.values, id)
-			delete(svc.unsaved, id)
-			removed = append(removed, id)
-		}
-	}
-	s.mu.Unlock()
-	for _, id := range removed {
-		if s.root != "" {
-			os.Remove(s.path(svc.name, id))
+			svc.unsaved[id] = nil
 		}
 	}
 }

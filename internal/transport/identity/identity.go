@@ -33,7 +33,8 @@ type Identity struct {
 	holder     atomic.Pointer[holder]
 	memberList atomic.Pointer[memberList]
 
-	saving sync.Mutex // orders the changes to holder and member list, and their files
+	adopting sync.Mutex // orders the changes to the member list
+	saving   sync.Mutex // orders the writes to the folder
 	// savedList is the member list that a restart would find. resaving is set during and just after a further try to save a newer one.
 	savedList atomic.Pointer[memberList]
 	resaving  atomic.Bool
@@ -123,9 +124,7 @@ func (id *Identity) AdoptCredentials(c *api.Credentials) error {
 		h.chain.Certificate = append(h.chain.Certificate, roots.newestFirst()...)
 	}
 
-	id.saving.Lock()
-	defer id.saving.Unlock()
-	unsaved = errors.Join(unsaved, id.saveHolder(h))
+	unsaved = errors.Join(unsaved, id.write(func() error { return id.saveHolder(h) }))
 	id.holder.Store(h)
 	return unsaved
 }

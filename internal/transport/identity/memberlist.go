@@ -86,16 +86,23 @@ func (id *Identity) AdoptMemberList(signed *api.Signed) error {
 	if next.serials, err = fleet.RevokedSerials(next.MemberList); err != nil {
 		return fmt.Errorf("reading the member list's revocations: %w", err)
 	}
+	if adopted, err := id.putInForce(next); !adopted {
+		return err
+	}
+	return id.write(id.saveNewestList)
+}
 
-	id.saving.Lock()
-	defer id.saving.Unlock()
+// putInForce replaces the member list in memory, unless that is as new.
+func (id *Identity) putInForce(next *memberList) (adopted bool, err error) {
+	id.adopting.Lock()
+	defer id.adopting.Unlock()
 	last := id.memberList.Load()
 	if last.signed != nil && !fleet.Outranks(next.MemberList, last.MemberList) {
-		return nil
+		return false, nil
 	}
 	authority, err := id.authorityUnder(next.Keys)
 	if err != nil {
-		return err
+		return false, err
 	}
 	id.memberList.Store(next)
 	id.authority.Store(authority) // Do this second: relays need the new list before anything that the new key signs.
@@ -109,7 +116,7 @@ func (id *Identity) AdoptMemberList(signed *api.Signed) error {
 		}
 	}
 	id.mu.Unlock()
-	return id.saveNewestList()
+	return true, nil
 }
 
 // saveNewestList brings the folder up to date with the member list in force. The caller holds id.saving.

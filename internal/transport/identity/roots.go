@@ -109,9 +109,7 @@ func (id *Identity) Learn(offered []*x509.Certificate) {
 			continue
 		}
 		if longer := append(slices.Clip(*known), root); id.roots.CompareAndSwap(known, &longer) {
-			id.saving.Lock()
-			_ = id.saveRoots() // A failure is harmless: they are saved again before any certificate that needs them.
-			id.saving.Unlock()
+			_ = id.write(id.saveRoots) // A failure is harmless: they are saved again before any certificate that needs them.
 			wait.Nudge(id.learnt)
 		}
 	}
