@@ -14,8 +14,10 @@
  * FENCE is a design that has not been adopted, in which the stores' fence carries the charge (journal/bugs/N1-*.md). It is
  * never late, and is excused from the second rule.
  *
- * Left out: drift, for which a ceiling that is a tick too high stands in, and a wall clock that is slow, which can change an ending
- * when there is no ceiling.
+ * That is the rule of a single controller. SLOW_CLOCKS has the rule of several, which give the rollout up if there is no ceiling.
+ * They are excused from the second rule then, and their wall clocks may be slow.
+ *
+ * Left out: drift, for which a ceiling that is a tick too high stands in.
  * Defining one of the names in model_test.go's table of flaws breaks a rule.
  */
 
@@ -84,8 +86,13 @@ inline begin(skew) {
 #else
 	committed.ended = committed.ended || clock + charge + MAX(committed.lost, fenced) >= ALLOWED;
 #endif
+#if defined(SLOW_CLOCKS) && !defined(BELIEVES_THE_WALL_CLOCK)
+	committed.ended = committed.ended || !HAS_CEILING;
+#endif
 	assert(!shown || committed.ended);
-#if !defined(FENCE) || defined(NEVER_EARLY)
+#if defined(SLOW_CLOCKS)
+	assert(term > 2 || !committed.ended || !HAS_CEILING || now + 1 >= ALLOWED);
+#elif !defined(FENCE) || defined(NEVER_EARLY)
 	assert(term > 2 || !committed.ended || now + (HAS_CEILING -> 1 : skew) >= ALLOWED || fenced > 0 && everFast);
 #endif
 	fence(charge);
@@ -125,5 +132,8 @@ active proctype fleet() {
 	:: d_step { !leads -> fence(now - committed.at) } /* A controller fences the stores, and another is elected, or none. */
 	:: d_step { !leads && term < LAST_TERM -> begin(0) }
 	:: d_step { !leads && term < LAST_TERM -> begin(FAST) }
+#ifdef SLOW_CLOCKS
+	:: d_step { !leads && term < LAST_TERM -> begin(-FAST) }
+#endif
 	od
 }

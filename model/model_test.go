@@ -16,6 +16,7 @@ var (
 	flag      = []string{"permit.pml", "FLAG_CHANGES"}
 	cutOff    = []string{"cutoff.pml"}
 	deadline  = []string{"deadline.pml"}
+	slow      = []string{"deadline.pml", "SLOW_CLOCKS"}
 	fence     = []string{"deadline.pml", "FENCE", "NEVER_LATE"}
 	three     = []string{"guard.pml", "CAMPAIGNS=3", "WIPES=2"}
 	twoStores = []string{"guard.pml", "CAMPAIGNS=2", "STORES=2", "STORE_WIPES=1"}
@@ -42,6 +43,7 @@ var flaws = map[string][]string{
 	"VOUCHES_UNDER_AN_INTENT":    endings,
 	"IGNORES_THE_WALL_CLOCK":     endings,
 
+	"BELIEVES_THE_WALL_CLOCK":           slow,
 	"TRUSTS_ANY_CHARGE":                 deadline,
 	"TRUSTS_THE_CEILING":                deadline,
 	"CEILING_OF_ANY_TERM":               deadline,
@@ -79,7 +81,7 @@ var flaws = map[string][]string{
 
 func TestTheRulesHoldInEveryState(t *testing.T) {
 	t.Parallel()
-	for _, size := range [][]string{permits, flag, cutOff, deadline, fence, three, twoStores, five, endings} {
+	for _, size := range [][]string{permits, flag, cutOff, deadline, slow, fence, three, twoStores, five, endings} {
 		holds(t, size)
 	}
 }

@@ -102,6 +102,13 @@ func (t *term) outrank(ctx context.Context, o *offer) error {
 	return t.raft.Outrank(ctx, o.list.Version/leaderdriver.SerialsPerTerm)
 }
 
+// watchForAnOldDisk is for a controller that nobody could vouch for. If a relay has a newer goal, the next term begins as after a restore.
+func (t *term) watchForAnOldDisk() {
+	if t.raft.Unvouched() && t.await(t.ctx, t.leader.SomeRelayHasANewerGoal) == nil && t.raft.Unvouched() {
+		_ = t.raft.Outrank(t.ctx, t.raft.Number) // It fails only if the term is over.
+	}
+}
+
 func (o *offer) whyNobodyIsServed() string {
 	return fmt.Sprintf("this fleet has run before, as %s %s shows, and the controllers' log knows nothing of that: "+
 		"stop them all, and bring back their data folders, or empty those and restore a backup", fleet.RoleName(o.from.Role), o.from.Name)

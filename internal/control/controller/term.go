@@ -60,6 +60,8 @@ type term struct {
 	durableChanged wait.Signal
 	// A majority last stored an entry of this term at majorityAt. That entry was proposed at proposedAt.
 	majorityAt, proposedAt time.Time
+	// sharesClock is set once a command of this term is durable.
+	sharesClock bool
 
 	totals map[string]*totals
 	forges map[string]*forgeWorker // by service
@@ -70,6 +72,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	defer c.machine.Unlock()
 	c.machine.leading, c.machine.derives = elected.Context(), true
 	c.machine.current().Derive()
+	c.machine.clock.Advance(elected.SurelyLacks(c.machine.clock.Read))
 	begin := &api.BeginTerm{LostEntries: elected.LostEntries, ByStores: elected.ByStores, Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER)}
 	begin.ClockRan = elected.ClockRan()
 	begin.ByOperator = elected.LostEntries && !elected.ByStores
@@ -97,6 +100,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 func (t *term) run() {
 	t.work.Go(t.keepProposing)
 	t.work.Go(t.keepRaisingVersion)
+	t.work.Go(t.watchForAnOldDisk)
 	t.work.Go(t.keepEnrolling)
 	t.work.Go(t.keepNotifying)
 	t.work.Go(t.keepComparingReach)
@@ -122,6 +126,9 @@ func (t *term) run() {
 }
 
 func (t *term) takeStep() {
+	if t.sharesClock { // The bounds drift apart unless they are renewed.
+		t.raft.ShareClock(t.machine.clock.Read)
+	}
 	t.driver.Step()
 	if t.leader.Begun() {
 		t.statuses.update(t.state, t.driver)
@@ -197,6 +204,7 @@ func (e environment) MakeDurable(_ uint64, done func()) {
 		}
 		e.locked(func() {
 			if entry > e.raft.Start {
+				e.sharesClock = true
 				e.raft.ShareClock(e.machine.clock.Read)
 			}
 			e.leader.SetSecrets(e.secrets())

@@ -34,6 +34,10 @@ type broadcast struct {
 
 	// dismissedBy has, by service, the goal of which its dismissal was made.
 	dismissedBy map[string]*api.Goal
+	// deletions has the published goals of deleted services, which are signed again when oldestTrusted, a generation of keys, changes.
+	// A rotation gives every other goal a new epoch.
+	deletions     map[string]*api.Goal
+	oldestTrusted uint32
 	// serial is that of the replicated state when the catalogue was last compared with it.
 	serial uint64
 	// absentAt is when the absent hosts were last looked up, on the fleet's clock.
@@ -95,8 +99,21 @@ func (b *broadcast) nextVersion() uint64 {
 func (t *Term) updateBroadcast(goals []*api.Goal) {
 	b := &t.broadcast
 	for _, goal := range goals {
+		if svc, err := t.state.Service(goal.Service); err == nil && svc.MayRunUnrecorded {
+			continue // The goal is empty, so all that it could do is stop programs.
+		}
 		b.goals.set(goal.Service, t.env.Sign(goal), b.nextVersion())
 		t.updateDismissal(goal)
+		if delete(b.deletions, goal.Service); goal.Deleted {
+			b.deletions[goal.Service] = goal
+		}
+	}
+	if oldest := t.state.MemberList().GetKeys().GetOldestTrusted(); oldest != b.oldestTrusted {
+		b.oldestTrusted = oldest
+		for _, service := range slices.Sorted(maps.Keys(b.deletions)) {
+			b.goals.set(service, t.env.Sign(b.deletions[service]), b.nextVersion())
+			b.dismissals.set(service, t.env.Sign(fleet.Dismissal(b.dismissedBy[service])), b.nextVersion())
+		}
 	}
 
 	if serial := t.state.Serial(); serial != b.serial {

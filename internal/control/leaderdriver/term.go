@@ -97,6 +97,7 @@ func New(env Environment, number uint64, replica *statelog.Replica, cfg rollout.
 	t := &Term{
 		Leader: rollout.NewLeader(current, env.Now(), cfg), env: env, number: number, state: current,
 		writer: statelog.NewWriter(replica), queued: map[*rollout.Proposal]func(Outcome){}, links: map[string]*Link{},
+		broadcast: broadcast{deletions: map[string]*api.Goal{}},
 	}
 	for _, server := range current.MemberList().GetServers() {
 		if server.Role == api.Role_ROLE_STORE {

@@ -25,6 +25,10 @@ const (
 
 // durability tracks how much of the log is durable, and from that what the leader may decide and show. An entry is durable
 // when it would survive the loss of one controller's disk: it is on one controller more than a majority, or in a store.
+//
+// While entries do not become durable, one rule holds. People are shown only what every later leader would show: what is durable,
+// and the ending at the deadline of a rollout whose acceptance is. Hosts are sent what is durable, and the committed goal if they
+// may have a rollback to follow.
 type durability struct {
 	*term
 	durableIndex uint64        // the log is durable up to here
@@ -82,14 +86,21 @@ func withdrawnWithLastEnding(svc *state.Service) bool {
 	})
 }
 
-// mayPublish reports whether a service's goal can be sent to the hosts. One that only takes a release away does not wait for
-// a log that is stuck. If it is lost, the hosts merely switch again.
+// mayPublish reports whether a service's goal can be sent to the hosts. One that brings them a rollback does not wait for
+// a log that is stuck, whatever else it has. If it is lost, the hosts merely switch again.
 func (d *durability) mayPublish(svc *state.Service) bool {
 	return d.willLast(svc) || d.stuckOnRollback(svc) && d.sinceLastEntry() < fleet.PermitLife
 }
 
+// stuckOnRollback reports whether the log is stuck, and this leader has yet to publish a rollback, or hosts have yet to follow one.
 func (d *durability) stuckOnRollback(svc *state.Service) bool {
-	return d.stuck() && svc.Goal.GetEpoch() == svc.RollbackEpoch
+	s := d.service(svc.Name())
+	return d.stuck() && (svc.RollbackEpoch > s.permits.published.GetEpoch() || state.TakingTurnsBack(svc.Turns) || s.rollbacks.awaitsHosts())
+}
+
+// knowsEveryRollout reports whether any later leader would know of all of a service's rollouts. No other is accepted until then.
+func (d *durability) knowsEveryRollout(svc *state.Service) bool {
+	return svc.AcceptedIndex <= d.durableIndex
 }
 
 // Inevitable reports whether a rollout's ending can be shown although it is not durable. That is so once it is past its
@@ -103,10 +114,10 @@ func (d *durability) Inevitable(r *api.Rollout) bool {
 	return d.stuckPastDeadline(r) && d.sinceLastEntry() < fleet.PermitLife
 }
 
-// stuckPastDeadline reports whether the log is stuck, and a rollout has ended and is out of time. The ending of one that has
-// been withdrawn is shown without the withdrawal, so that must be too new to have been confirmed.
+// stuckPastDeadline reports whether the log is stuck, and a rollout that cannot be lost has ended and is out of time.
+// The ending of one that has been withdrawn is shown without the withdrawal, so that must be too new to have been confirmed.
 func (d *durability) stuckPastDeadline(r *api.Rollout) bool {
-	if !d.stuck() || r.GetEnding() == nil || d.state.Provisional(r) {
+	if !d.stuck() || r.GetEnding() == nil || d.state.Provisional(r) || d.state.AcceptedAfter(r, d.durableIndex) {
 		return false
 	}
 	if w := r.Withdrawal; w != nil && fleet.Millis(w.Committed.GetFleetMs()) <= max(d.advancedAt, d.began) {
@@ -127,15 +138,25 @@ func (d *durability) outOfTime(r *api.Rollout) bool {
 
 // tickEvery is the longest that the log may now go without an entry.
 func (d *durability) tickEvery() time.Duration {
-	every := idleTick
+	if d.state.TokenExpiresBy(d.now()) { // A restart sets the clock back to the last entry, which must not revive it.
+		return 0
+	}
+	// A tick also tells later leaders how much is durable. They cannot show a rollout's ending without that.
+	every, recorded := idleTick, d.state.DurableIndex()
+	if recorded < min(d.state.DecidedIndex(), d.durableIndex) {
+		every = storelessTick
+	}
 	for _, svc := range d.state.Services() {
+		if recorded < svc.AcceptedIndex && d.knowsEveryRollout(svc) {
+			return 0
+		}
 		if r := svc.Running(); r != nil {
 			slack := fleet.Millis(r.Policy.DeadlineMs) - fleet.TimeAllowed(r.Policy)
 			every = min(every, slack/ticksPerSlack)
 		}
 		storeless := (svc.Running() != nil || len(svc.Queue()) > 0) && !d.stores.AnyStoreConnected()
 		if (storeless || len(svc.ProvisionalEndings) > 0) && !d.stuck() {
-			return storelessTick
+			every = min(every, storelessTick)
 		}
 		// Keep the last entry recent enough for Inevitable and mayPublish. The ending may be that of a rollout which was overtaken.
 		if svc.EndedIndex > d.durableIndex && slices.ContainsFunc(svc.Rollouts, d.stuckPastDeadline) ||

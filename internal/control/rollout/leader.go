@@ -73,7 +73,7 @@ func NewLeader(state *state.State, now *api.Stamp, cfg Config) *Leader {
 	t := &term{cfg: cfg, state: state, stamp: now, began: fleet.Millis(now.FleetMs), services: map[string]*service{}}
 	t.reports = newReports(state, t.began)
 	t.stores = newStores(state)
-	t.durability = &durability{term: t, behindSince: t.began}
+	t.durability = &durability{term: t, durableIndex: state.DurableIndex(), behindSince: t.began}
 	t.intent = &intent{term: t, wantedUntil: map[string]time.Duration{}}
 	t.extension, t.longPermits = newExtensions(state, cfg.Begin, t.began)
 	t.builds = buildqueue.New(state, t.began, t.stores.missing)
@@ -105,7 +105,7 @@ func (l *Leader) Step(now *api.Stamp) (out Effects) {
 	}
 	l.intent.step(&out)
 	if away := l.stores.absencesToRecord(l.state, l.now()); away != nil || l.sinceLastEntry() >= l.durability.tickEvery() {
-		l.ticks.propose(&out, now, &Proposal{Command: &api.Command{StoresAway: away}})
+		l.ticks.propose(&out, now, &Proposal{Command: &api.Command{StoresAway: away, DurableIndex: l.durability.durableIndex}})
 	}
 	return out
 }
@@ -120,7 +120,7 @@ func (l *Leader) Order(now *api.Stamp, cmd *api.Command) (p *Proposal, atOnce bo
 	cmd.At, cmd.Decided = now, now
 	p = &Proposal{Command: cmd}
 	svc, err := l.state.Service(cmd.Service)
-	cmd.Forgotten = err != nil && l.stores.mayHaveForgotten(cmd.Service)
+	cmd.Forgotten = err != nil && l.term.mayHaveForgotten(cmd.Service)
 	if err != nil || state.Bookkeeping(cmd) {
 		return p, true, nil
 	}

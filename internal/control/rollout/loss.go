@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -10,26 +9,22 @@ import (
 )
 
 // decideAfterLoss is for a service that waits for an operator to say what its hosts are to keep. Their reports may be about releases that
-// the record lacks, so nothing is decided from those. A rollout still ends at its deadline, and builds are taken back from the stores.
+// the record lacks, so nothing is decided from those. A rollout waits even past its deadline, since it may have succeeded.
+// Builds are taken back from the stores.
 func (s *service) decideAfterLoss(svc *state.Service) decision {
 	d := decision{wait: waitf("an operator to say what its hosts are to run, with `fleetwave keep %s`", svc.Name())}
 	if s.lostNoGoal(svc) {
 		d.command = &api.Command{Kind: &api.Command_Keep{Keep: &api.KeepRequest{Recorded: true, Thaw: true, Reason: "no relay has a newer goal"}}}
-	} else if r := svc.Running(); r != nil && s.now() >= state.GiveUpAt(r) {
-		d.command = &api.Command{Kind: &api.Command_Fail{Fail: &api.Fail{
-			Rollout: r.Id, Cause: api.Cause_CAUSE_DEADLINE, Repeatable: !s.durability.mayDecide(),
-			Reason: fmt.Sprintf("out of time after %v, while waiting for %s", fleet.TimeAllowed(r.Policy), d.wait.what),
-		}}}
 	} else if update := s.stores.nextUpdate(svc); s.rejections.holdsBack(s.now(), svc, update).what == "" {
 		d.command = update
 	}
 	return d
 }
 
-// lostNoGoal reports whether the controllers' own log has been vouched for, and every relay has shown that it has no newer goal than that.
-// Some must have one, since a relay that has restarted knows nothing.
+// lostNoGoal reports whether the controllers' own log has been vouched for, and every relay has shown a goal that is no newer than that.
+// A relay without one shows nothing: it has restarted, and may have given its hosts a newer goal before that.
 func (s *service) lostNoGoal(svc *state.Service) bool {
-	var newest uint64
+	shown := false
 	for _, server := range s.state.MemberList().GetServers() {
 		if server.Role != api.Role_ROLE_RELAY {
 			continue
@@ -38,11 +33,12 @@ func (s *service) lostNoGoal(svc *state.Service) bool {
 		if i < 0 {
 			return false
 		}
-		if said := s.reports.relays[i].aggregates[svc.Name()]; said != nil {
-			newest = max(newest, said.goalEpoch)
+		if said := s.reports.relays[i].aggregates[svc.Name()]; said == nil || said.goalEpoch == 0 || said.goalEpoch > svc.Loss.KnownEpoch {
+			return false
 		}
+		shown = true
 	}
-	return !svc.Loss.FromBackup && newest > 0 && newest <= svc.Loss.KnownEpoch
+	return shown && !svc.Loss.FromBackup
 }
 
 // mayYetShowNoLoss reports whether orders should wait for the relays to connect, rather than be refused.
@@ -50,12 +46,37 @@ func (s *service) mayYetShowNoLoss(svc *state.Service) bool {
 	return svc.Loss != nil && !svc.Loss.FromBackup && (!s.reports.knowsAbsence() || s.lostNoGoal(svc))
 }
 
-// mayHaveForgotten reports whether some store keeps builds for a service that the controllers have forgotten, or none is there to say.
-func (s *stores) mayHaveForgotten(service string) bool {
-	for _, builds := range s.forgotten {
+// SomeRelayHasANewerGoal reports whether a relay says that it has a goal which this log has never made.
+func (t *term) SomeRelayHasANewerGoal() bool {
+	for _, report := range t.reports.relays {
+		for service, said := range report.aggregates {
+			if service != aboutHosts && said.goalEpoch > t.state.LastEpoch(service) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (r *relayReport) noteUnrecorded(a *api.Aggregate) {
+	if r.unrecorded == nil {
+		r.unrecorded = map[string]uint64{}
+	}
+	if len(r.unrecorded) < maxForgotten && fleet.CheckName("service", a.Service) == nil {
+		r.unrecorded[a.Service] = a.GoalEpoch
+	}
+}
+
+// mayHaveForgotten reports whether a relay has a goal, or a store keeps builds, of a service that the controllers have forgotten.
+// A store that has not said which builds it has may do so.
+func (t *term) mayHaveForgotten(service string) bool {
+	for _, builds := range t.stores.forgotten {
 		if slices.ContainsFunc(builds, func(b *api.Build) bool { return b.Service == service }) {
 			return true
 		}
 	}
-	return !s.AnyStoreConnected()
+	hasLostGoal := func(r *relayReport) bool { return r.unrecorded[service] > t.state.LastEpoch(service) }
+	silent := func(n *api.Node) bool { return n.Role == api.Role_ROLE_STORE && t.stores.inventories[n.Name] == nil }
+	return slices.ContainsFunc(t.reports.relays, hasLostGoal) || slices.ContainsFunc(t.state.MemberList().GetServers(), silent) ||
+		!t.stores.AnyStoreConnected()
 }

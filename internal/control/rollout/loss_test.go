@@ -43,3 +43,34 @@ func TestHostsGetNoGoalAndNoPermitWhileARelayMayHaveANewerGoal(t *testing.T) {
 		r.untilShipped("c2")
 	}
 }
+
+func TestAServiceMayHaveBeenForgottenIfARelayHasItsGoalOrAStoreIsSilent(t *testing.T) {
+	r := newRig(t, 1, nil)
+	forgotten := func() bool {
+		cmd := &api.Command{Service: "web", Kind: &api.Command_ApplyService{}}
+		if _, _, err := r.leader.Order(r.Stamp(), cmd); err != nil {
+			t.Fatal(err)
+		}
+		return cmd.Forgotten
+	}
+	if !forgotten() {
+		t.Error("one empty store speaks for the silent ones")
+	}
+	r.leader.Inventory("store-a", &api.Inventory{})
+	if r.leader.Inventory("store-b", &api.Inventory{}); forgotten() {
+		t.Error("a service that nobody knows counts as forgotten")
+	}
+	if err := r.leader.Summary("relay", &api.Summary{Aggregates: []*api.Aggregate{{Service: "web", GoalEpoch: 9}}}); err != nil || !forgotten() {
+		t.Errorf("a relay's goal counts for nothing: %v", err)
+	}
+}
+
+func TestALeaderNoticesARelayWithANewerGoal(t *testing.T) {
+	r := newRig(t, 1, nil)
+	for ahead := range uint64(2) {
+		r.lie = func(a *api.Aggregate) { a.GoalEpoch = r.Svc().Goal.Epoch + ahead }
+		if r.step(); r.leader.SomeRelayHasANewerGoal() != (ahead > 0) {
+			t.Errorf("it misjudges a goal that is %d ahead", ahead)
+		}
+	}
+}

@@ -19,6 +19,8 @@ type permits struct {
 	published   *api.Goal
 	grantable   []fleet.Scope
 	publishedAt time.Duration
+	// The published goal is durable once the log is up to publishedIndex. durableEpoch is that of the last one before it that was.
+	publishedIndex, durableEpoch uint64
 	// expiries is when the last permit that this leader granted in each scope will have expired.
 	expiries map[fleet.Scope]time.Duration
 	// suspended are the scopes that get no new permits, because a command that revokes them is waiting or in flight.
@@ -33,6 +35,12 @@ type permits struct {
 
 // publish notes that a goal is being sent to the hosts.
 func (p *permits) publish(goal *api.Goal) {
+	if p.publishedIndex <= p.durability.durableIndex {
+		p.durableEpoch = p.published.GetEpoch()
+	}
+	if svc, err := p.state.Service(goal.Service); err == nil {
+		p.publishedIndex = svc.ChangedIndex
+	}
 	p.published, p.publishedAt = goal, p.now()
 	p.grantable = fleet.Partition(goal).Scopes()
 	for scope := range p.expiries {
@@ -91,8 +99,13 @@ func (p *permits) answer(grant *api.Grant, goal *api.Goal, want *api.Activation,
 	scope := fleet.ScopeOf(want)
 	epoch := fleet.GroupEpoch(goal, scope.Group)
 	unpublished := fleet.GroupEpoch(p.published, scope.Group) != epoch
+	isCandidate := func(a *api.Assignment) bool {
+		return a.Group == scope.Group && a.Release.GetId() == scope.Release && fleet.HasCandidate(goal, a)
+	}
+	mayBeLost := p.publishedIndex > p.durability.durableIndex && epoch > p.durableEpoch
 	switch {
 	case unpublished && p.durability.stuck():
+	case mayBeLost && slices.ContainsFunc(goal.Assignments, isCandidate): // The goal was published only for its rollback.
 	case slices.Contains(p.suspended, scope):
 		askToWait(grant, want.Service)
 		for _, release := range append([]string{scope.Release}, p.withdrawing...) {

@@ -63,6 +63,8 @@ type relayReport struct {
 
 	aggregates map[string]*aggregate        // by service
 	traffic    map[string][]*api.TrafficSum // by rollout or canary run
+	// unrecorded has the epochs of the relay's goals of services that the log lacks, or has as deleted.
+	unrecorded map[string]uint64
 	// bytes is the size of all the aggregates. An honest relay's fit in one message, because its first summary
 	// carries them all.
 	bytes int
@@ -127,6 +129,7 @@ func (r *reports) Summary(relay string, s *api.Summary) error {
 	}
 	for _, t := range s.Aggregates {
 		if _, err := r.known.Service(t.Service); err != nil && t.Service != aboutHosts {
+			report.noteUnrecorded(t)
 			continue
 		}
 		old := cmp.Or(report.aggregates[t.Service], &aggregate{})

@@ -201,11 +201,12 @@ func (s *service) settleEndings(out *Effects, svc *state.Service) {
 // chooseProposals returns what may go to the log next, most urgent first, and whether the log is ready for it. A rollback at
 // the deadline goes alone, and so does an operator's order. The leader's other commands come after those.
 func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Command, forCanaries []*api.Command) ([]*Proposal, bool) {
+	settled := s.goalPublished(svc) && s.durability.knowsEveryRollout(svc)
 	switch {
 	case own.GetFail() != nil && s.now() >= state.GiveUpAt(svc.Running()):
 		return []*Proposal{{Command: own, decidedOn: svc.ChangedIndex}}, true
 	case s.mayYetShowNoLoss(svc):
-	case len(s.orders) > 0 && s.orders[0].Command.GetStartRollout() != nil && (!s.goalPublished(svc) || s.durability.stuck()):
+	case len(s.orders) > 0 && s.orders[0].Command.GetStartRollout() != nil && (!settled || s.durability.stuck()):
 		// Do not start a rollout until earlier entries are durable. Its rollback at the deadline would be shown without
 		// waiting for that, and would expose them.
 		if s.durability.stuck() {
@@ -225,7 +226,7 @@ func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Com
 			proposals = append(proposals, &Proposal{Command: cmd, decidedOn: svc.ChangedIndex})
 		}
 	}
-	mayPropose := s.durability.mayDecide() && s.goalPublished(svc)
+	mayPropose := s.durability.mayDecide() && settled
 	if own != nil && !mayPropose {
 		s.waiting = waitf("the last decision to be copied to one more controller, or to a store")
 	}

@@ -23,6 +23,9 @@ func StartClock(boot time.Duration) Clock { return Clock{offset: -boot} }
 // Read returns the fleet's time.
 func (c *Clock) Read(boot time.Duration) time.Duration { return boot + c.offset }
 
+// Advance adds time that is known to have passed.
+func (c *Clock) Advance(by time.Duration) { c.offset += by }
+
 // Stamped is a state that knows the time of its last entry.
 type Stamped interface{ Now() *api.Stamp }
 

@@ -9,6 +9,16 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
+func (s *State) hasOneController() bool {
+	count := 0
+	for _, n := range s.data.MemberList.Servers {
+		if n.Role == api.Role_ROLE_CONTROLLER {
+			count++
+		}
+	}
+	return count == 1
+}
+
 // changeController updates the member list for a change of controllers. Raft's configuration is changed separately: a
 // controller gets its vote after this command, and loses it before.
 func (s *State) changeController(by string, change *api.ChangeControllerRequest) error {

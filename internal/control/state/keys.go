@@ -37,8 +37,7 @@ func (s *State) rotateKeys(by string, next *api.Keys) error {
 	s.reissueMemberList(func(r *api.MemberList) { r.Keys = next })
 	// A new epoch makes relays and hosts replace each goal with one that the new key has signed.
 	for _, svc := range s.Services() {
-		svc.Goal = nil
-		s.refresh(svc)
+		s.reissueGoal(svc)
 	}
 	s.record(by, "rotated the fleet's keys, to generation %d", next.Generation)
 	return nil

@@ -18,6 +18,8 @@ import (
 // The leader says so itself if no backup was restored, and the relays show that the record lacks no goal.
 // What hosts run is taken from the last goal, which they and the relays still have with the fleet's signature on it.
 
+const whyForgotten = "the controllers have lost what became of it"
+
 // noteLoss has a service wait for that order. It also freezes it, since a freeze or a bar may be among what was lost.
 func (svc *Service) noteLoss(fromBackup bool) {
 	if svc.Loss == nil {
@@ -25,6 +27,9 @@ func (svc *Service) noteLoss(fromBackup bool) {
 	}
 	if fromBackup { // It may have been taken during an earlier wait.
 		svc.Loss.FromBackup, svc.Loss.KnownRevision = true, svc.SettingsRevision
+	}
+	if svc.MayRunUnrecorded { // Hosts have had none of its goals, so any that they have is a lost one.
+		svc.Loss.KnownEpoch, svc.Loss.KnownRevision = 0, 0
 	}
 	svc.FrozenBecause, svc.Next = cmp.Or(svc.FrozenBecause, "the controllers may have lost decisions, in a restore or an overrule"), nil
 }
@@ -40,8 +45,21 @@ func (svc *Service) checkNoLoss(cmd *api.Command) error {
 	return nil
 }
 
-// keep ends that wait.
+// keep ends that wait. It also takes over a service that was created as a new one, if only its hosts knew that it is not.
 func (s *State) keep(svc *Service, cmd *api.Command, req *api.KeepRequest) error {
+	if svc.Loss != nil || !svc.MayRunUnrecorded || cmd.LastGoal == nil || cmd.LastGoal.Deleted {
+		return s.endLoss(svc, cmd, req)
+	}
+	frozen := svc.FrozenBecause
+	svc.noteLoss(true)
+	err := s.endLoss(svc, cmd, req)
+	if err != nil {
+		svc.Loss, svc.FrozenBecause = nil, frozen
+	}
+	return err
+}
+
+func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) error {
 	loss, last := svc.Loss, cmd.LastGoal
 	if loss == nil {
 		return reject(Conflict, "%s has lost no decisions, or its hosts have been told what to keep already", svc.Name())
@@ -57,13 +75,15 @@ func (s *State) keep(svc *Service, cmd *api.Command, req *api.KeepRequest) error
 	case req.Build != "":
 		err = s.keepBuild(svc, cmd, req.Build, last)
 	case req.Recorded:
-		err = svc.checkNotWithdrawn(last, svc.stableReleases()...)
+		if err = svc.checkNotWithdrawn(last, svc.stableReleases()...); err == nil {
+			s.endAsInGoal(svc, cmd, last)
+		}
 	case last.GetDeleted():
 		s.deleteService(svc, cmd)
 		return nil
 	case last != nil:
 		err = s.keepGoal(svc, cmd, last)
-	case cmd.LastGoal == nil && svc.Stable() != nil:
+	case cmd.LastGoal == nil:
 		err = reject(Conflict, "no relay or host has said what the hosts of %s run: choose with --build or --recorded", svc.Name())
 	}
 	if err != nil {
@@ -71,6 +91,9 @@ func (s *State) keep(svc *Service, cmd *api.Command, req *api.KeepRequest) error
 	}
 
 	barred := s.barWithdrawn(svc, last, cmd.Decided)
+	if r := svc.Running(); r != nil && s.now() >= GiveUpAt(r) {
+		s.giveUp(svc, r)
+	}
 	s.recallLost(svc, last, cmd.Decided)
 	if last != nil {
 		svc.startFloor() // The commits that shipped meanwhile look new, and the train must not go through them again.
@@ -118,21 +141,53 @@ func (s *State) keepBuild(svc *Service, cmd *api.Command, prefix string, last *a
 	for _, change := range changes {
 		change.State, change.Sequence = api.SettingsChange_STATE_SHIPPED, release.Sequence
 	}
-	s.forgetWhatHostsRun(svc, cmd)
+	s.forgetWhatHostsRun(svc, cmd, last)
 	for _, stage := range svc.Stages {
 		stage.Good = []*api.Release{release}
 	}
 	return nil
 }
 
+// endAsInGoal ends the rollout that is running in the record, if the last goal shows that it has ended.
+func (s *State) endAsInGoal(svc *Service, cmd *api.Command, last *api.Goal) {
+	switch r := svc.Running(); {
+	case r == nil || last == nil:
+	case svc.succeededIn(last, r):
+		s.end(svc, s.lostSuccess())
+		svc.recordSuccess(r)
+		svc.markShipped(r)
+	case !slices.ContainsFunc(last.Assignments, func(a *api.Assignment) bool { return a.Release.GetRollout() == r.Id }):
+		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN, whyForgotten)
+	}
+}
+
+// succeededIn reports whether a goal has a rollout's release among the good ones of its stage.
+func (svc *Service) succeededIn(goal *api.Goal, r *api.Rollout) bool {
+	stage := int(r.StageIndex)
+	good, older := &api.GoodReleases{Stable: goal.Stable, Fallback: goal.Fallback}, goal.OlderGood
+	for _, a := range goal.Assignments {
+		if stage < svc.lastStage() && a.Group == svc.StageGroup(stage) {
+			good, older = a.Good, a.OlderGood
+		}
+	}
+	return good.GetStable().GetRollout() == r.Id || good.GetFallback().GetRollout() == r.Id ||
+		slices.Contains(older, r.Release.Id) && !slices.ContainsFunc(svc.goodIn(stage), func(known *api.Release) bool { return known.Id == r.Release.Id })
+}
+
+func (s *State) lostSuccess() *api.Ending {
+	return &api.Ending{
+		Outcome: api.Outcome_OUTCOME_SUCCEEDED, Decided: s.data.Now, Ended: s.data.Now,
+		Reason: "the hosts' goal says so, and the controllers have lost the rest of its record",
+	}
+}
+
 // forgetWhatHostsRun ends whatever the record has under way, and empties the stages.
-func (s *State) forgetWhatHostsRun(svc *Service, cmd *api.Command) {
-	const why = "the controllers have lost what became of it"
-	if svc.Running() != nil {
-		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN, why)
+func (s *State) forgetWhatHostsRun(svc *Service, cmd *api.Command, last *api.Goal) {
+	if s.endAsInGoal(svc, cmd, last); svc.Running() != nil {
+		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN, whyForgotten)
 	}
 	for _, round := range slices.Clone(svc.CanaryRounds) {
-		s.cancelRound(svc, round, why)
+		s.cancelRound(svc, round, whyForgotten)
 	}
 	svc.Turns, svc.Recalls = nil, nil
 	for i, stage := range svc.Stages {
@@ -146,7 +201,7 @@ func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
 	if err != nil {
 		return err
 	}
-	s.forgetWhatHostsRun(svc, cmd)
+	s.forgetWhatHostsRun(svc, cmd, last)
 	s.recordLostRollbacks(svc, last, byStage[0].Stable)
 	for i, good := range slices.Backward(byStage) {
 		var previous *api.Release
@@ -221,10 +276,7 @@ func (s *State) recordLostSuccess(svc *Service, stage int, r, previous *api.Rele
 		Id: r.Rollout, Service: svc.Name(), Release: r, Previous: previous, Policy: fleet.PolicyWithoutLogins(svc.Spec.Policy),
 		OrderedBy: "unknown", Accepted: s.data.Now, Stage: at(svc.Spec.Stages, stage).GetName(), StageIndex: uint32(stage),
 		ToSeq: svc.CommitByID(r.Commit).GetSeq(), SettingsRevision: r.SettingsRevision,
-		Ending: &api.Ending{
-			Outcome: api.Outcome_OUTCOME_SUCCEEDED, Decided: s.data.Now, Ended: s.data.Now,
-			Reason: "the hosts' goal says so, and the controllers have lost the rest of its record",
-		},
+		Ending: s.lostSuccess(),
 	}
 	rollout.FromSeq = min(svc.ShippedSeq, rollout.ToSeq)
 	svc.Rollouts = append(svc.Rollouts, rollout)
@@ -282,11 +334,11 @@ func (s *State) recallLost(svc *Service, last *api.Goal, decided *api.Stamp) {
 	}
 }
 
-// LostLabels returns the change that gives a host the labels in its certificate, if those were given after its record was last written.
+// LostLabels returns the change that gives a host the labels in its certificate, if those were given after the ones on record.
 // That is so only if the order has been lost. Otherwise it returns nil.
 func (s *State) LostLabels(certified *api.Node) *api.ChangeNodeRequest {
 	n := s.Node(certified.Name)
-	if n == nil || !bytes.Equal(n.PublicKey, certified.PublicKey) || certified.LabelsVersion <= n.Version {
+	if n == nil || !bytes.Equal(n.PublicKey, certified.PublicKey) || certified.LabelsVersion <= n.LabelsVersion {
 		return nil
 	}
 	change := &api.ChangeNodeRequest{

@@ -19,6 +19,12 @@ func (s *State) Provisional(r *api.Rollout) bool {
 	return svc != nil && slices.Contains(svc.ProvisionalEndings, r.Id)
 }
 
+// AcceptedAfter reports whether a rollout is its service's newest, and was accepted after the command with this number.
+func (s *State) AcceptedAfter(r *api.Rollout, index uint64) bool {
+	svc := s.services[r.GetService()]
+	return svc != nil && svc.Latest().GetId() == r.Id && svc.AcceptedIndex > index
+}
+
 func (s *State) settleEnding(svc *Service, settle *api.SettleEnding) error {
 	r := svc.Rollout(settle.Rollout)
 	switch {

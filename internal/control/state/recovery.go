@@ -57,6 +57,7 @@ func (s *State) mergeMemberList(other *api.MemberList) {
 		s.data.SpentHostNumbers = other.HostNumberLimit
 	}
 	s.reissueMemberList(func(r *api.MemberList) {
+		r.StoreRetirements = max(r.StoreRetirements, other.StoreRetirements)
 		r.SignOuts = max(r.SignOuts, other.SignOuts)
 		r.TokenRevocations = max(r.TokenRevocations, other.TokenRevocations)
 		r.HostNumberLimit = max(r.HostNumberLimit, other.HostNumberLimit)
@@ -110,4 +111,16 @@ func (s *State) hasEveryDurableEntry() bool { return s.data.JumpedTo == 0 || s.d
 func (s *State) BeganAfter(server *api.Node, list *api.MemberList) bool {
 	isIt := func(n *api.Node) bool { return bytes.Equal(n.PublicKey, server.PublicKey) }
 	return s.ForeignList(list) || s.Foreign(server) && slices.ContainsFunc(list.GetServers(), isIt)
+}
+
+// countRetiredStores counts the stores that have left the member list since an earlier one. Marks from before then no longer vouch for a log.
+func (s *State) countRetiredStores(earlier *api.MemberList) {
+	if earlier == s.data.MemberList {
+		return
+	}
+	for _, n := range earlier.GetServers() {
+		if n.Role == api.Role_ROLE_STORE && s.byName[n.Name].GetRetired() {
+			s.reissueMemberList(func(r *api.MemberList) { r.StoreRetirements++ })
+		}
+	}
 }

@@ -418,8 +418,8 @@ func RollsBack(cmd *api.Command) bool {
 	return cmd.GetRollback() != nil || cmd.GetFail() != nil || cmd.GetSteer().GetAction() == api.SteerRequest_ACTION_ABORT
 }
 
-// TurnsBack reports whether a command gives hosts their turns to follow a rollback, and no rollout is running.
+// TurnsBack reports whether a command gives hosts their turns to follow a rollback.
 func (svc *Service) TurnsBack(cmd *api.Command) bool {
 	_, turn := cmd.GetKind().(*api.Command_LetSwitch)
-	return turn && svc.Running() == nil && TakingTurnsBack(svc.Turns)
+	return turn && TakingTurnsBack(svc.Turns)
 }

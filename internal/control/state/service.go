@@ -132,6 +132,14 @@ func (s *State) AbsentSince(name string) uint64 {
 	return 0
 }
 
+// LastEpoch returns the epoch of a service's goal, even if it has been deleted, or zero if there never was one of that name.
+func (s *State) LastEpoch(name string) uint64 {
+	if svc := s.services[name]; svc != nil {
+		return svc.Goal.GetEpoch()
+	}
+	return 0
+}
+
 func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, error) {
 	spec = proto.CloneOf(spec)
 	fleet.FillDefaults(spec)
@@ -191,9 +199,11 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	svc.forgetMembers()
 	s.regroup(svc, svc.Running())
 	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(spec.Notify, n.Url) })
-	if wasAbsent && cmd.Forgotten && !s.hasEveryDurableEntry() {
-		svc.noteLoss(true)
-		svc.Loss.KnownRevision = 0
+	if wasAbsent && !s.hasEveryDurableEntry() {
+		if svc.MayRunUnrecorded = !cmd.Forgotten; cmd.Forgotten {
+			svc.noteLoss(true)
+			svc.Loss.KnownRevision = 0
+		}
 	}
 	s.record(cmd.By, "applied service %s", spec.Name)
 	for _, build := range cmd.LiftBars {

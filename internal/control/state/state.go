@@ -122,6 +122,9 @@ func (s *State) Index() uint64 { return s.data.Index }
 // DecidedIndex is the number of the last command that did more than carry the clock forward.
 func (s *State) DecidedIndex() uint64 { return s.data.DecidedIndex }
 
+// DurableIndex is the number of the last command that the log itself knows to be durable.
+func (s *State) DurableIndex() uint64 { return s.data.DurableIndex }
+
 // Now is the time of the last command.
 func (s *State) Now() *api.Stamp { return s.data.Now }
 
@@ -137,6 +140,7 @@ func (s *State) Apply(index uint64, cmd *api.Command) Result {
 	s.advanceClock(cmd.At)
 	if cmd.Kind == nil {
 		s.data.StoresAway = cmp.Or(cmd.StoresAway, s.data.StoresAway)
+		s.data.DurableIndex = max(s.data.DurableIndex, cmd.DurableIndex)
 		return Result{}
 	}
 	if result, ok := s.Answered(cmd); ok {
@@ -145,7 +149,9 @@ func (s *State) Apply(index uint64, cmd *api.Command) Result {
 	s.data.DecidedIndex = index
 	s.data.Serial++
 	receipt := newReceipt(cmd)
+	members := s.data.MemberList
 	result := s.carryOutOnRecord(cmd)
+	s.countRetiredStores(members)
 	s.keepReceipt(receipt, result)
 	if svc := s.services[cmd.Service]; svc != nil && result.Err == nil {
 		s.keepHistoryInBudget(svc)
@@ -227,6 +233,10 @@ func (s *State) changeService(cmd *api.Command) Result {
 	var rollout *api.Rollout
 	var turnBack bool
 	var err error
+	var running *api.Rollout
+	if before := s.services[cmd.Service]; before != nil {
+		running = before.Running()
+	}
 	if spec := cmd.GetApplyService(); spec != nil {
 		svc, err = s.applyService(cmd, spec)
 	} else if svc = s.services[cmd.Service]; svc != nil && cmd.GetSettleEnding() != nil { // The service may have been deleted.
@@ -242,8 +252,14 @@ func (s *State) changeService(cmd *api.Command) Result {
 		svc.EndedIndex = s.data.Index
 	}
 	s.refresh(svc)
-	if turnBack || RollsBack(cmd) {
+	if turnBack || RollsBack(cmd) || running.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK {
 		svc.RollbackEpoch = svc.Goal.Epoch
+	}
+	if r := svc.Running(); r != nil && r.Id != running.GetId() {
+		svc.AcceptedIndex = s.data.Index
+	}
+	if svc.MayRunUnrecorded && (svc.Deleted || len(fleet.Stages(svc.Goal)) > 0) {
+		svc.MayRunUnrecorded = false
 	}
 	return Result{Rollout: rollout.GetId()}
 }
@@ -382,38 +398,60 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	s.skipLostKeySerials()
 	s.data.SpentHostNumbers = max(s.data.MemberList.HostNumberLimit, begin.GetMemberList().GetHostNumberLimit())
 	s.reissueMemberList(func(r *api.MemberList) { r.HostNumberLimit = s.data.SpentHostNumbers })
+	if byOperator {
+		s.data.Tokens = nil // Any of them may have been used, or have expired, in what was lost.
+	}
 	for _, svc := range s.Services() {
+		if byOperator && !svc.Deleted {
+			svc.noteLoss(s.data.FromBackup)
+		}
 		for _, r := range svc.Unsettled() {
-			if s.chargeLostTime(r, begin) {
-				if r.Ending == nil {
-					s.endRolledBack(svc, s.data.Now, api.Cause_CAUSE_DEADLINE, "")
-				}
-				s.giveWay(svc, r)
-				svc.EndedIndex = s.data.Index
+			switch {
+			case !s.chargeLostTime(r, begin):
+			case r.Ending == nil && svc.Loss != nil: // It may have succeeded, so keep ends it.
+				r.LostMs += max(0, GiveUpAt(r)-s.now()).Milliseconds()
+			default:
+				s.giveUp(svc, r)
 			}
 		}
 		for _, b := range svc.Builds {
 			s.setStores(b, b.Stores, b.AbsentStores) // The recovered member list may have shut some out.
 		}
-		switch {
-		case byOperator && svc.Deleted:
-			s.refresh(svc) // It may have been created again since. So its goal keeps the old epoch, which those hosts ignore.
-			continue
-		case byOperator:
-			svc.noteLoss(s.data.FromBackup)
+		if s.reissueGoal(svc); svc.EndedIndex == s.data.Index {
+			svc.RollbackEpoch = svc.Goal.Epoch
 		}
-		svc.Goal = nil
-		s.refresh(svc)
 	}
 	s.data.FromBackup = false
 }
 
+// giveUp gives a rollout the ending that a lost leader may have shown at its deadline.
+func (s *State) giveUp(svc *Service, r *api.Rollout) {
+	if r.Ending == nil {
+		s.endRolledBack(svc, s.data.Now, api.Cause_CAUSE_DEADLINE, "")
+	}
+	s.giveWay(svc, r)
+	svc.EndedIndex = s.data.Index
+}
+
+// reissueGoal has a service's goal signed and sent anew, with a new epoch. But a service that was deleted before a restore may have been
+// created again in what was lost. Its goal keeps the old epoch, which the hosts that run it ignore.
+func (s *State) reissueGoal(svc *Service) {
+	if mayRunAgain := svc.Deleted && !s.hasEveryDurableEntry() && svc.Goal.GetEpoch() < s.data.JumpedTo; !mayRunAgain {
+		svc.Goal = nil
+	}
+	s.refresh(svc)
+}
+
 // chargeLostTime counts the time that was lost with entries against a rollout, and reports whether a lost leader may have given it up.
-// If no controller has stayed up, only the wall clock can tell. One that is too far behind the fleet's time is not trusted.
+// If no controller has stayed up, nothing rules that out, since a wall clock may be slow by just the time that was lost. The wall clock
+// is believed only after an operator has accepted a loss, or on a single controller, for which every reboot counts as a loss.
 func (s *State) chargeLostTime(r *api.Rollout, begin *api.BeginTerm) (outOfTime bool) {
 	if begin.BehindMs != nil {
 		r.LostMs += begin.GetBehindMs()
 		return s.now() >= GiveUpAt(r)
+	}
+	if begin.GetByStores() && !s.hasOneController() {
+		return true
 	}
 	byWall := fleet.Millis(s.data.Now.WallUnixMs - r.Accepted.WallUnixMs)
 	byFleet := fleet.Millis(s.data.Now.FleetMs - r.Accepted.FleetMs)

@@ -61,6 +61,13 @@ func (s *State) createToken(by string, t *api.Token) error {
 
 func (s *State) expired(t *api.Token) bool { return s.data.Now.FleetMs-t.Created.FleetMs >= t.TtlMs }
 
+// TokenExpiresBy reports whether a token that was good at the last command has expired by a fleet time.
+func (s *State) TokenExpiresBy(now time.Duration) bool {
+	return slices.ContainsFunc(s.data.Tokens, func(t *api.Token) bool {
+		return !s.expired(t) && now >= fleet.Millis(t.Created.FleetMs+t.TtlMs)
+	})
+}
+
 // ageTokens makes up for time in which the fleet's clock may have stood still, as it does while all controllers are down. Only the
 // wall clock can tell how long that was, and one that is fast looks the same as a long outage. So it is asked at no other time.
 func (s *State) ageTokens() {

@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -39,7 +41,9 @@ func (a *app) keepCommand() *cobra.Command {
 			for _, service := range services {
 				order := proto.CloneOf(&request)
 				order.Key, order.Service = key+"-"+service, service
-				if err := a.keep(ctx, goals, order); client.Refused(err) {
+				if err := a.keep(ctx, goals, order); errors.Is(err, errUnheard) {
+					refusals = append(refusals, err)
+				} else if client.Refused(err) {
 					refusals = append(refusals, errors.New(client.Message(err)))
 				} else if err != nil {
 					return orderError(err, key)
@@ -83,12 +87,44 @@ func (a *app) keep(ctx context.Context, goals *goalcall.Client, order *api.KeepR
 	for i := range asked {
 		nodes = append(nodes, list.Hosts[i*len(list.Hosts)/asked].Node)
 	}
-	order.LastGoal = goals.Newest(ctx, order.Service, nodes)
+	said := goals.Ask(ctx, order.Service, nodes)
+	order.LastGoal = said.Newest
+	if !order.Recorded && order.Build == "" {
+		if unheard := mayHaveNewerGoal(nodes, said); len(unheard) > 0 {
+			return fmt.Errorf("%w of %s: %s gave no answer. Start them, exclude a host that is gone with `fleetwave hosts exclude`, "+
+				"or choose with --build or --recorded", errUnheard, order.Service, strings.Join(unheard, ", "))
+		}
+		if said.Newest == nil { // No host has ever had the service, so a record without a release is right.
+			record, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: order.Service})
+			if err != nil {
+				return err
+			}
+			order.Recorded = record.Goal.GetStable() == nil
+		}
+	}
 	now, err := a.client.Keep(ctx, order)
 	if err != nil {
 		return err
 	}
 	return a.show(now, func() { a.printKept(ctx, order.Service, now) })
+}
+
+var errUnheard = errors.New("too few relays and hosts have said what is the last goal")
+
+// mayHaveNewerGoal names the silent nodes that the answers cannot do without. Every goal has passed through a relay, so it is enough
+// that each relay still has one. Otherwise only the hosts can tell, and any of them may be the one that heard of a rollback.
+func mayHaveNewerGoal(asked []*api.Node, said goalcall.Answers) (names []string) {
+	isRelay := func(n *api.Node) bool { return n.Role == api.Role_ROLE_RELAY }
+	if slices.ContainsFunc(asked, isRelay) && !slices.ContainsFunc(slices.Concat(said.Silent, said.Empty), isRelay) {
+		return nil
+	}
+	someHostAnswered := slices.ContainsFunc(asked, func(n *api.Node) bool { return !isRelay(n) && !slices.Contains(said.Silent, n) })
+	for _, n := range said.Silent {
+		if !someHostAnswered || !isRelay(n) && n.ExcludedBecause == "" {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }
 
 func (a *app) printKept(ctx context.Context, service string, now *api.GetServiceResponse) {

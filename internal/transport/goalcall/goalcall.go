@@ -63,8 +63,16 @@ func (c *Client) Close() {
 	}
 }
 
-// Newest returns the goal with the highest epoch that any of the nodes has, or nil. So a node that lies can only fail to help.
-func (c *Client) Newest(ctx context.Context, service string, nodes []*api.Node) (newest *api.Signed) {
+// Answers is what some nodes have said about a service's goal.
+type Answers struct {
+	// Newest is the goal with the highest epoch, or nil. So a node that lies can only fail to help.
+	Newest *api.Signed
+	// Silent are the nodes that did not answer, and Empty those that said that they have no goal.
+	Silent, Empty []*api.Node
+}
+
+// Ask asks all the nodes at once.
+func (c *Client) Ask(ctx context.Context, service string, nodes []*api.Node) (said Answers) {
 	asking, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answers, errs := make([]*api.Signed, len(nodes)), make([]error, len(nodes))
@@ -81,9 +89,14 @@ func (c *Client) Newest(ctx context.Context, service string, nodes []*api.Node) 
 		if connect.CodeOf(errs[i]) == connect.CodeDeadlineExceeded {
 			c.silent[nodes[i].Name] = true
 		}
-		if goal := new(api.Goal); signed != nil && c.id.Open(signed, goal) == nil && goal.Service == service && goal.Epoch > epoch {
-			newest, epoch = signed, goal.Epoch
+		switch goal := new(api.Goal); {
+		case connect.CodeOf(errs[i]) == connect.CodeNotFound:
+			said.Empty = append(said.Empty, nodes[i])
+		case signed == nil || c.id.Open(signed, goal) != nil || goal.Service != service:
+			said.Silent = append(said.Silent, nodes[i])
+		case goal.Epoch > epoch:
+			said.Newest, epoch = signed, goal.Epoch
 		}
 	}
-	return newest
+	return said
 }

@@ -1,0 +1,15 @@
+# M44: Lost disks lost confirmed decisions in silence
+
+**Found by** a tester (a model), in "core".
+
+**How it showed.** Two of five controllers lost their disks while the stores were down. With two that lagged they formed a majority, without a confirmed rollback.
+
+**Cause.** An empty peer counted as one that can vouch, unless the empty ones alone were a majority.
+
+**Fix.** If several empty controllers and the absent ones are a majority together, the rest wait for an absent one or for the stores. Two disks that are old, and not empty, still look sound while the stores are down.
+
+A single controller without stores has nobody to vouch for it, and went on from an old disk. Now, if a relay reports a newer goal than its own, it treats that as a restore, and services wait for `keep`. The report is not signed, so only such a controller believes it, and only once after each start.
+
+**Cost.** Those waits.
+
+**Test.** `TestEmptyAndAbsentControllersThatAreAMajorityAreWaitedFor` and `TestALeaderNoticesARelayWithANewerGoal`.

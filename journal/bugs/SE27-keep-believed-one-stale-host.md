@@ -1,0 +1,13 @@
+# SE27: `keep` believed one stale host
+
+**Found by** a tester (a model), in "settings".
+
+**How it showed.** The only host that answered had missed a rollback, and `keep` sent the others to the barred build.
+
+**Cause.** Any one answer counted as the last goal.
+
+**Fix.** A plain `keep` needs a goal from every relay, or else an answer from every host that it asks and that is not excluded. A majority of the hosts would not do, since any one may be the one that heard of the rollback. The command asks 16 hosts at most, so in a larger fleet this is a sample. A caller of the API must gather the evidence itself.
+
+**Cost.** With a relay and a host both away, `keep` is refused until one is back or the host is excluded.
+
+**Test.** `TestKeepDoesNotTakeSilenceForEvidence`.
