@@ -31,6 +31,11 @@ func KeepsData(run *api.Run) bool {
 	})
 }
 
+// HasOwnHome reports whether a root agent gives the program a home that outlives builds.
+func HasOwnHome(run *api.Run) bool {
+	return run.GetUser() == "" && run.GetRuntime() != api.Run_RUNTIME_CONTAINER
+}
+
 // sharesData reports whether the old and the new program would write to the same files at once.
 func sharesData(run *api.Run) bool {
 	return KeepsData(run) && run.Replace == api.Run_REPLACE_START_FIRST
@@ -59,6 +64,7 @@ func DrainFor(p *api.Program) *api.Drain { return cmp.Or(p.GetNewerDrain(), Drai
 
 // dropIdleMarks clears the marks that make no difference, so that stating such a default changes no release.
 func dropIdleMarks(s *api.Service) {
-	s.StartFirstStated = s.StartFirstStated && sharesData(s.Run)
+	s.StartFirstStated = s.StartFirstStated && s.Run.Replace == api.Run_REPLACE_START_FIRST && (KeepsData(s.Run) || HasOwnHome(s.Run))
+	s.Run.StopSignalStated = s.Run.StopSignalStated && s.Run.Runtime == api.Run_RUNTIME_CONTAINER && s.Run.StopSignal == "SIGTERM"
 	s.Run.DrainStated = s.Run.DrainStated && KeepsData(s.Run) && Millis(s.Run.DrainMs) == DefaultDrain
 }

@@ -45,6 +45,9 @@ func DescribeSettings(run *api.Run) map[string]string {
 	if run.GetDrainStated() {
 		described["drain"] += ", stated"
 	}
+	if run.GetStopSignalStated() {
+		described["stop_signal"] += ", stated"
+	}
 	if run.GetSignalMainFirst() {
 		described["stop_signal_to"] = "main"
 	}

@@ -97,7 +97,7 @@ func checkVariables(run *api.Run) error {
 }
 
 // keyOfSetting lists the fields of api.Run whose key in the file has a different name.
-var keyOfSetting = map[string]string{"drain_stated": "drain", "signal_main_first": "stop_signal_to"}
+var keyOfSetting = map[string]string{"drain_stated": "drain", "stop_signal_stated": "stop_signal", "signal_main_first": "stop_signal_to"}
 
 // ChangedSettings returns the keys of the run section that differ, in order. Each variable counts by itself.
 func ChangedSettings(from, to *api.Run) (keys []string) {

@@ -21,12 +21,12 @@ func newKeeper(dataDir string, config Config) (*volume.Keeper, error) {
 	return k, err
 }
 
-func (l *loop) findFolders(service string, find reconcile.FindFolders, done func(error)) {
+func (l *loop) findFolders(service string, find reconcile.FindFolders, done func(bool, error)) {
 	go func() {
 		found, err := l.Volumes.Find(service, find.Release.GetRun(), find.Idle)
 		l.post(func() {
 			l.folders[service] = found
-			done(err)
+			done(found.HomeInUse, err)
 		})
 	}()
 }

@@ -84,3 +84,36 @@ func TestEachAgentWaitsForTheFormerFoldersProgramToSave(t *testing.T) {
 		t.Error("the agent went on while the program was saving")
 	}
 }
+
+func TestProgramsShareNoFolderUnlessTheirFileHasChosenThat(t *testing.T) {
+	t.Parallel()
+	for _, folder := range []string{"DATA", "HOME"} {
+		t.Run(folder, func(t *testing.T) {
+			if folder == "HOME" && os.Geteuid() != 0 {
+				t.Skip("only a root agent gives out homes")
+			}
+			r := newRig(t)
+			for _, name := range []string{"v1", "v2"} {
+				release := r.publish(name)
+				run := release.Run
+				run.Command = []string{"sh", "-c", "exec 9>>$" + folder + "/lock; flock -n 9 || echo second is starting; echo $0 is starting; " +
+					": >$" + folder + "/$0; exec sleep 600", name}
+				run.Listen, run.Front, run.Health.HttpPath, run.User = "", api.Run_FRONT_NONE, "", ""
+				if folder == "DATA" {
+					run.Data = "db"
+				}
+				// It is ready only once it has tried the lock.
+				run.Health.Command = []string{"sh", "-c", "test -e $" + folder + "/" + name}
+				release.Id = fleet.ReleaseID(release.Build, run)
+				goal := r.nextGoal(release, nil)
+				goal.ForbidsSharing = true
+				r.relay.greetWith(&api.RelayToHost{Goals: []*api.Signed{r.fleet.Sign(goal)}, Neighbourhoods: []*api.Neighbourhood{r.place}})
+				r.await(api.Fact_KIND_HEALTHY, release.Id)
+				supervisortest.Eventually(t, "it has started", func() bool { return r.starts(name) > 0 })
+			}
+			if r.starts("second") > 0 {
+				t.Error("two programs had the folder at once")
+			}
+		})
+	}
+}

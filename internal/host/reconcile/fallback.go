@@ -62,7 +62,7 @@ func (rc *recheck) cannotCheckFallback() bool {
 	fallback, old := rc.assigned.Fallback, rc.serving()
 	c := rc.verificationOf(fallback.Build)
 	unreadable := c != nil && c.err != nil && !c.running && c.began >= rc.failedAt[rc.assigned.Release.Rollout]
-	staysAlone := old == rc.liveProgram(fallback) && exclusive(old.Release, fallback)
+	staysAlone := old == rc.liveProgram(fallback) && rc.exclusive(old.Release, fallback)
 	return rc.lacks(fallback) || unreadable || staysAlone
 }
 

@@ -46,7 +46,8 @@ func (m *Machine) hasFolders(r *api.Release) bool {
 }
 
 // FoundFolders takes the result of a FindFolders.
-func (m *Machine) FoundFolders(now time.Duration, err error) {
+func (m *Machine) FoundFolders(now time.Duration, homeInUse bool, err error) {
+	m.homeInUse = homeInUse
 	m.folders.running, m.folders.ended, m.folders.err = false, now, err
 }
 

@@ -86,7 +86,7 @@ func (o *obstacles) noteFailureBeside(p *api.Program) (triedInVain bool) {
 // reasonToMakeWay says why the serving program is to be stopped before the next release is started. It is empty if that is to stay.
 func (o *obstacles) reasonToMakeWay(old *api.Program, next *api.Release, grant *api.Grant) string {
 	switch {
-	case exclusive(old.Release, next):
+	case o.exclusive(old.Release, next):
 		return "the two must not run at once"
 	case o.isOrderedOut(old, next):
 		return "an operator has ordered that it be stopped first"

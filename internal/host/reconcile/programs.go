@@ -55,9 +55,9 @@ func (ps *programs) serving() *api.Program {
 
 // liveProgram returns the release's program if that is starting, ready or serving, and has not failed. A stop-first program that is
 // healthy again counts too, since replacing it would be an outage.
-func (ps *programs) liveProgram(r *api.Release) *api.Program {
-	return ps.program(func(p *api.Program) bool {
-		recovered := p.Healthy && p.Phase == api.Program_PHASE_SERVING && exclusive(r, r)
+func (s *situation) liveProgram(r *api.Release) *api.Program {
+	return s.program(func(p *api.Program) bool {
+		recovered := p.Healthy && p.Phase == api.Program_PHASE_SERVING && s.exclusive(r, r)
 		return runs(p, r) && (!faulty(p) || recovered) && p.Phase != api.Program_PHASE_DRAINING
 	})
 }

@@ -17,6 +17,8 @@ type releases struct {
 	assigned *api.Assignment // what the goal asks of this host; never nil
 	memory   *api.HostMemory // what the host keeps on disk about the service
 	dirty    bool            // memory has changed since the last Save began
+	// homeInUse says that the service's home had files at the last look.
+	homeInUse bool
 
 	// These are by rollout, and only for failures since the agent started.
 	failedAt     map[string]time.Duration // when the last failure was counted

@@ -54,7 +54,7 @@ func noteExcusedRun(record *api.Record) {
 
 // canWatch reports whether the candidate can run beside the fallback, and get none of its clients.
 func (rc *recheck) canWatch() bool {
-	return !exclusive(rc.assigned.Release, rc.assigned.Fallback)
+	return !rc.exclusive(rc.assigned.Release, rc.assigned.Fallback)
 }
 
 // takesSecondLook reports whether r is the candidate, and has not failed since the host began its second look.
@@ -120,7 +120,7 @@ func (rc *recheck) hasYetToOutlastFailure(candidate *api.Release) bool {
 
 func (rc *recheck) secondLookAt(fanIn uint32) time.Duration {
 	at := cmp.Or(rc.failedAt[rc.assigned.Release.Rollout], rc.startedAt) + secondLookAfter
-	if exclusive(rc.assigned.Release, rc.assigned.Fallback) {
+	if rc.exclusive(rc.assigned.Release, rc.assigned.Fallback) {
 		at += fleet.ForFanIn(fanIn, secondLookSpread) * time.Duration(rc.Host.GetNumber()%secondLookSlots) / secondLookSlots
 	}
 	return at

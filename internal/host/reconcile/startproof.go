@@ -48,7 +48,7 @@ func (pv *prover) needsSpareForProof() bool {
 		return false
 	}
 	servesAlone := pv.served() && !faulty(pv.serving()) && runs(pv.serving(), r) && pv.program(pv.isSpare) == nil
-	return servesAlone && !exclusive(r, r) && !fleet.KeepsData(r.Run)
+	return servesAlone && !pv.exclusive(r, r) && !fleet.KeepsData(r.Run)
 }
 
 // isWitness reports whether the host's permit says that the leader wants a spare of it. If it has no permit, it asks.

@@ -7,16 +7,20 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// exclusive reports whether programs of the two releases must not run at the same time. It is enough that one says so.
-func exclusive(a, b *api.Release) bool {
-	return a.GetRun().GetReplace() == api.Run_REPLACE_STOP_FIRST || b.GetRun().GetReplace() == api.Run_REPLACE_STOP_FIRST
+// exclusive reports whether programs of the two releases must not run at the same time. It is enough that one says so, or that they
+// would write to the same files although the service's file has not chosen that.
+func (rs *releases) exclusive(a, b *api.Release) bool {
+	both := func(holds func(*api.Run) bool) bool { return a != nil && b != nil && holds(a.Run) && holds(b.Run) }
+	share := both(fleet.KeepsData) || rs.homeInUse && both(fleet.HasOwnHome)
+	return share && rs.goal.GetForbidsSharing() ||
+		a.GetRun().GetReplace() == api.Run_REPLACE_STOP_FIRST || b.GetRun().GetReplace() == api.Run_REPLACE_STOP_FIRST
 }
 
 // awaitsExit reports whether the release must wait until a program that it may not run beside has exited. That is any
 // program which has processes and is not serving, since stopUnwanted stops all of those.
 func (m *Machine) awaitsExit(r *api.Release) bool {
 	return m.program(func(p *api.Program) bool {
-		return p.Phase != api.Program_PHASE_SERVING && p.Phase != api.Program_PHASE_ENDED && (exclusive(p.Release, r) || m.wasInTheWay(p) || m.wasWatched(p))
+		return p.Phase != api.Program_PHASE_SERVING && p.Phase != api.Program_PHASE_ENDED && (m.exclusive(p.Release, r) || m.wasInTheWay(p) || m.wasWatched(p))
 	}) != nil
 }
 
@@ -26,7 +30,7 @@ func (m *Machine) makeWay(old *api.Program, next *api.Release, permitEnds time.D
 	if m.uncounted(old) {
 		return // the supervisor forgets a program that it has stopped, and its failure with it
 	}
-	if !exclusive(old.Release, next) {
+	if !m.exclusive(old.Release, next) {
 		delete(m.failedAt, next.Rollout) // Its failures beside that program call for no pause.
 		m.obstacle.madeWay = true
 	}

@@ -31,7 +31,7 @@ func (f *failures) target() *api.Release {
 			return fallback
 		}
 		return release
-	case exclusive(release, fallback) && f.liveProgram(fallback) != nil && hasHadItsTries(f.record(release)):
+	case f.exclusive(release, fallback) && f.liveProgram(fallback) != nil && hasHadItsTries(f.record(release)):
 		return fallback
 	case f.reached(f.cooldownEnds(release)) && f.holds(release):
 		return release
@@ -86,14 +86,14 @@ type temporaryFallback struct {
 // them in turn, with one pause for both.
 func (f *failures) canStartNothing() bool {
 	fallback := f.assigned.Fallback
-	return f.blockedStarts >= 2*maxHostErrors && fallback != nil && exclusive(f.assigned.Release, fallback) && !f.lacks(fallback)
+	return f.blockedStarts >= 2*maxHostErrors && fallback != nil && f.exclusive(f.assigned.Release, fallback) && !f.lacks(fallback)
 }
 
 // considerTemporaryFallback is called after each host error with release r.
 func (f *failures) considerTemporaryFallback(r *api.Release) {
 	release, fallback := f.assigned.Release, f.assigned.Fallback
 	switch {
-	case fallback == nil || !exclusive(release, fallback):
+	case fallback == nil || !f.exclusive(release, fallback):
 	case f.hostError.count < maxHostErrors && !f.canStartNothing():
 	case r.Id == release.Id:
 		if f.temporaryFallback.rollout != release.Rollout {

@@ -120,10 +120,10 @@ func (p *program) commandLine() []string {
 	return p.run.GetCommand()
 }
 
-// stopSignal is run.stop_signal. If that has its default, an image may name another.
+// stopSignal is run.stop_signal. If the file does not state that, an image may name another.
 func (p *program) stopSignal() syscall.Signal {
 	signal := stopSignal(p.run.GetStopSignal())
-	if c := p.template.Container; c != nil && signal == syscall.SIGTERM {
+	if c := p.template.Container; c != nil && signal == syscall.SIGTERM && !p.run.GetStopSignalStated() {
 		return stopSignal(c.config.StopSignal)
 	}
 	return signal

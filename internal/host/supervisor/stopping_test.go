@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/image"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
@@ -126,4 +128,16 @@ func TestHelpersAreSignalledIfTheMainProcessExitsBetweenSupervisors(t *testing.T
 	r.awaitDeath(int(p.Pid))
 	r.connect()
 	r.await(p.Id, forgotten)
+}
+
+func TestAStatedStopSignalOutranksTheImages(t *testing.T) {
+	for stated, want := range map[bool]syscall.Signal{true: syscall.SIGTERM, false: syscall.SIGQUIT} {
+		service := &api.Service{Run: &api.Run{Runtime: api.Run_RUNTIME_CONTAINER, StopSignal: "SIGTERM", StopSignalStated: stated}}
+		fleet.FillDefaults(service)
+		p := newProgram(&api.StartProgram{Release: &api.Release{Run: service.Run}}, 0)
+		p.template.Container = &containerSpec{config: image.Config{StopSignal: "SIGQUIT"}}
+		if got := p.stopSignal(); got != want {
+			t.Errorf("it gets %v, want %v", got, want)
+		}
+	}
 }

@@ -3,8 +3,10 @@ package volume
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
@@ -48,4 +50,23 @@ func (k *Keeper) findHome(id uint32, idle bool) string {
 	}
 	setLink(inData, home)
 	return home
+}
+
+// caches are the folders of a home in which tools put what they can make again.
+var caches = []string{".cache", ".npm"}
+
+// hasKeptFiles reports whether a home has any file outside its caches.
+func hasKeptFiles(home string) (found bool) {
+	_ = fs.WalkDir(os.DirFS(home), ".", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+		case entry.IsDir() && slices.Contains(caches, path):
+			return fs.SkipDir
+		case entry.Type().IsRegular():
+			found = true
+			return fs.SkipAll
+		}
+		return nil
+	})
+	return found
 }

@@ -19,6 +19,7 @@ import (
 	"sync"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
@@ -39,6 +40,8 @@ type Keeper struct {
 type Folders struct {
 	// Data and DataUserFile are empty without run.data, and Home unless the program runs as its service's own user. See api.StartProgram.
 	Data, DataUserFile, Home string
+	// HomeInUse says that a program keeps files in Home.
+	HomeInUse bool
 }
 
 // UsersDir is api.StartProgram's users_dir. It is empty unless this process is root.
@@ -54,8 +57,9 @@ func UsersDir(dataDir string) string {
 func (k *Keeper) Find(service string, run *api.Run, idle bool) (found Folders, err error) {
 	defer k.lock(service)()
 	firstID := k.keepIDs(service, run)
-	if firstID != 0 && run.GetUser() == "" && run.GetRuntime() != api.Run_RUNTIME_CONTAINER {
+	if firstID != 0 && fleet.HasOwnHome(run) {
 		found.Home = k.findHome(firstID, idle)
+		found.HomeInUse = hasKeptFiles(found.Home)
 	}
 	if run.GetData() == "" {
 		return found, nil

@@ -205,3 +205,15 @@ func TestUsersAndHomesOutliveTheAgentsDataFolder(t *testing.T) {
 	do(t, os.RemoveAll(k.DataDir+volumesSuffix), os.WriteFile(k.DataDir+volumesSuffix, nil, 0o600))
 	writeOrders(t, home("db")) // A home that has no lasting place keeps nothing from starting.
 }
+
+func TestCachesAndEmptyFoldersDoNotPutAHomeInUse(t *testing.T) {
+	home := t.TempDir()
+	writeOrders(t, home+"/.cache/pip")
+	do(t, os.MkdirAll(home+"/.local/share", 0o700))
+	if hasKeptFiles(home) {
+		t.Error("it is in use")
+	}
+	if writeOrders(t, home+"/.local/share"); !hasKeptFiles(home) {
+		t.Error("it is not in use")
+	}
+}

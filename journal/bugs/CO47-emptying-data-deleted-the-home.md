@@ -1,0 +1,13 @@
+# CO47. Emptying `--data` deleted the lasting home
+
+**Found by** a tester (a model), in "core".
+
+**How it showed.** A program that kept its file in `$HOME` served without its writes.
+
+**Cause.** Homes were inside `--data`.
+
+**Fix.** That of [HO23](HO23-services-swapped-users.md). If `--data` is a mount point and there is no `--volumes`, or an existing home would have to cross disks, it is still inside.
+
+**Cost.** That of HO23.
+
+**Test.** `TestUsersAndHomesOutliveTheAgentsDataFolder` in internal/host/volume.
