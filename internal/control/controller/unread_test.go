@@ -23,6 +23,9 @@ func TestARequestThatWouldBeMisreadIsRefused(t *testing.T) {
 		{"ApplyService", "json", `{"service": {"hosts": {"region": "eu-west"}}}`, "unknown field"},
 		{"ApplyService", "json", `{"service": {"stages": [{}, {"window": {"zone": "America/New York"}}]}}`, "time zone"},
 		{"ApplyService", "json", `{"service": {"run": {"stopSignal": "TERM"}}}`, "stop_signal"},
+		{"Rollback", "json", `{"service": "web", "secret": ""}`, "secret is empty"},
+		{"Approve", "json", `{"service": "web", "build": ""}`, "build is empty"},
+		{"CreateToken", "json", `{"role": "ROLE_ADMIN", "name": ""}`, "name is empty"},
 		{"Publish", "json", `{"failure": "` + strings.Repeat("x", fleet.MaxSmallRequestBytes) + `"}`, "larger"},
 	} {
 		request := httptest.NewRequest(http.MethodPost, "/fleetwave.v1.Control/"+c.call, strings.NewReader(c.body))

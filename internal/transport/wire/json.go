@@ -1,9 +1,14 @@
 package wire
 
 import (
+	"encoding/json"
+	"fmt"
+
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 // StrictJSON makes a handler refuse JSON with a field or an enum value that it does not know. Connect's own codec leaves those
@@ -20,5 +25,24 @@ func (strictJSON) Marshal(message any) ([]byte, error) {
 }
 
 func (strictJSON) Unmarshal(text []byte, message any) error {
-	return protojson.Unmarshal(text, message.(proto.Message))
+	if err := protojson.Unmarshal(text, message.(proto.Message)); err != nil {
+		return err
+	}
+	switch message.(type) {
+	case *api.RollbackRequest, *api.ApproveRequest, *api.CreateTokenRequest: // These do more for each field that is left out.
+		return checkNothingEmpty(text)
+	}
+	return nil
+}
+
+// checkNothingEmpty refuses a field that was given as empty text, which protobuf takes for one that was left out.
+func checkNothingEmpty(text []byte) error {
+	var fields map[string]any
+	err := json.Unmarshal(text, &fields)
+	for name, value := range fields {
+		if value == "" && name != "reason" {
+			return fmt.Errorf("%s is empty: give it a value, or leave it out", name)
+		}
+	}
+	return err
 }
