@@ -6,7 +6,7 @@
 
 **Cause.** The claims on ids were only in `--data`. So were the homes.
 
-**Fix.** Claims are kept beside the identity too, and put back before any start. Homes are made beside the volumes, and moved there when no program runs.
+**Fix.** Claims are kept beside the identity too, and put back before any start. Homes are beside it as well. They were first put under `--volumes`, which caused HO51 and HO52.
 
 **Cost.** `$HOME` has another path. The old one is a link to it.
 

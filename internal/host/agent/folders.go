@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/reconcile"
 	"github.com/fleetwave/fleetwave/internal/host/volume"
 )
@@ -21,11 +22,21 @@ func newKeeper(dataDir string, config Config) (*volume.Keeper, error) {
 	return k, err
 }
 
+// A foldersKey has all that decides which folders a program gets.
+type foldersKey struct {
+	service, data string
+	ownHome       bool
+}
+
+func foldersOf(service string, run *api.Run) foldersKey {
+	return foldersKey{service, run.GetData(), fleet.HasOwnHome(run)}
+}
+
 func (l *loop) findFolders(service string, find reconcile.FindFolders, done func(bool, error)) {
 	go func() {
 		found, err := l.Volumes.Find(service, find.Release.GetRun(), find.Idle)
 		l.post(func() {
-			l.folders[service] = found
+			l.folders[foldersOf(service, find.Release.GetRun())] = found
 			done(found.HomeInUse, err)
 		})
 	}()

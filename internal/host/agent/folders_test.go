@@ -117,3 +117,15 @@ func TestProgramsShareNoFolderUnlessTheirFileHasChosenThat(t *testing.T) {
 		})
 	}
 }
+
+func TestTheStableReleaseIsRestartedWhileTheCandidatesFolderIsRefused(t *testing.T) {
+	r := newRig(t)
+	v1, v2 := r.serve("v1"), r.publish("v2")
+	v2.Run.Data, v2.Run.Replace = filepath.Join(t.TempDir(), "file"), api.Run_REPLACE_STOP_FIRST
+	v2.Id = fleet.ReleaseID(v2.Build, v2.Run)
+	check(os.WriteFile(v2.Run.Data, nil, 0o600))
+	r.assign(v1, v2)
+	supervisortest.Eventually(t, "it is refused", func() bool { return strings.Contains(r.report().GetTrouble(), "run.data") })
+	check(syscall.Kill(r.programPID(), syscall.SIGKILL))
+	supervisortest.Eventually(t, "the stable build is started again", func() bool { return r.starts("v1") == 2 })
+}

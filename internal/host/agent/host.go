@@ -89,8 +89,8 @@ type loop struct {
 	renewing atomic.Bool
 	// noted is closed once the last note has been written.
 	noted chan struct{}
-	// folders has what was last found for each service. That is for the release which it starts next.
-	folders map[string]volume.Folders
+	// folders has what was last found.
+	folders map[foldersKey]volume.Folders
 }
 
 // Run follows the goals that the relays bring, until the context ends. It leaves the programs running.
@@ -101,7 +101,7 @@ func (h Host) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("reading what this host was running: %w", err)
 	}
-	l := &loop{Host: h, ctx: ctx, inbox: make(chan func(), inboxSize), folders: map[string]volume.Folders{}}
+	l := &loop{Host: h, ctx: ctx, inbox: make(chan func(), inboxSize), folders: map[foldersKey]volume.Folders{}}
 	l.secrets = newSecretStore(ctx, h.Identity, h.SecretsDir, func() { l.post(func() { l.driver.BuildsChanged() }) })
 	machine, _ := os.Hostname() // It is only for people to read.
 	config := hostdriver.Config{
@@ -193,7 +193,7 @@ type localSupervisor struct {
 	Supervisor
 	host    *Host
 	secrets *secretStore
-	folders map[string]volume.Folders
+	folders map[foldersKey]volume.Folders
 	service string
 }
 
@@ -208,7 +208,7 @@ func (s localSupervisor) Send(order *api.SupervisorOrder) {
 				start.PortListens[name] = s.bound(port.Listen)
 			}
 		}
-		found := s.folders[s.service]
+		found := s.folders[foldersOf(s.service, run)]
 		start.DataDir, start.DataUserFile, start.HomeDir = found.Data, found.DataUserFile, found.Home
 		start.UsersDir, start.PortsDir = s.host.UsersDir, s.host.PortsDir
 		var secrets map[string]*api.SecretRef

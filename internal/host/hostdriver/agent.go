@@ -171,13 +171,21 @@ func (a *Agent) noticeNewLabels() {
 	}
 	a.Log.Info("this host has new labels", "labels", a.node.Labels)
 	for _, s := range a.services {
-		if member := s.touch().Relabel(a.node); !member {
-			s.wants = nil
-			a.Builds.Drop(s.name)
+		// The service may have come to select the new labels, in a goal that the host could not be sent under the old ones.
+		if s.mayHaveLeft = !s.machine.Selects(a.node); !s.mayHaveLeft {
+			a.relabel(s)
 		}
 	}
 	if c := a.link.current; c != nil {
 		c.Failed(errors.New("the host must connect again with its new certificate"))
+	}
+}
+
+func (a *Agent) relabel(s *service) {
+	s.mayHaveLeft = false
+	if member := s.touch().Relabel(a.node); !member {
+		s.wants = nil
+		a.Builds.Drop(s.name)
 	}
 }
 
@@ -213,6 +221,11 @@ func (a *Agent) receive(m *api.RelayToHost) error {
 	for _, signed := range m.Goals {
 		if err := a.adoptGoal(signed); err != nil {
 			return err
+		}
+	}
+	for _, s := range a.services {
+		if s.mayHaveLeft { // A relay begins with the goals that select the host.
+			a.relabel(s)
 		}
 	}
 	for _, n := range m.Neighbourhoods {

@@ -27,6 +27,8 @@ type service struct {
 	log        *slog.Logger
 	// goal is the last one that a relay brought.
 	goal *api.Signed
+	// mayHaveLeft says that this goal does not select the host's new labels. The machine keeps the old ones until a relay has spoken.
+	mayHaveLeft bool
 	// supervisorVersion is the version of Fleetwave that the supervisor runs, or is empty if there is no supervisor.
 	supervisorVersion string
 
@@ -159,7 +161,9 @@ func (a *Agent) carryOut(s *service, action reconcile.Action) {
 	case action.Verify != "":
 		a.verify(s, action.Verify)
 	case action.FindFolders != nil:
-		a.FindFolders(s.name, *action.FindFolders, func(homeInUse bool, err error) { s.touch().FoundFolders(a.Env.Now(), homeInUse, err) })
+		a.FindFolders(s.name, *action.FindFolders, func(homeInUse bool, err error) {
+			s.touch().FoundFolders(a.Env.Now(), action.FindFolders.Release, homeInUse, err)
+		})
 	case action.Order != nil:
 		if action.Order.Order != nil { // An order with nothing in it is only a ping.
 			level = slog.LevelInfo

@@ -10,6 +10,7 @@ import (
 // advance moves the host one step towards the release that it should run: verify the build, get a permit, start the
 // program, wait until it is ready, and switch to it. The supervisor then drains the old program by itself.
 func (m *Machine) advance() {
+	m.reviewFolders()
 	m.choose()
 	m.passOnDrain()
 	m.stopUnwanted()
@@ -88,7 +89,7 @@ func (m *Machine) start() {
 	if m.awaitsExit(r) {
 		return
 	}
-	if m.folderTrouble(r) != nil && !m.hasFolders(r) {
+	if m.folderTrouble(r) != nil {
 		return // The build is not verified again and again meanwhile.
 	}
 
@@ -120,7 +121,7 @@ func (m *Machine) start() {
 	}
 
 	m.forgetVerification(c)
-	m.folders = folderSearch{}
+	delete(m.folders, r.Id)
 	m.lastProgram = max(m.lastProgram+1, uint64(m.now))
 	m.lastStarted, m.hostLoss.startsBy = r.Build, 0
 	why := m.reason()

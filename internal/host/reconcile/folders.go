@@ -1,9 +1,11 @@
 package reconcile
 
 import (
+	"errors"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // A host finds a release's lasting folders before it stops another program for it, and again just before the start. A folder that is
@@ -16,45 +18,65 @@ type FindFolders struct {
 	Idle bool
 }
 
-// A folderSearch is the latest FindFolders. Only one runs at a time.
+// A folderSearch is the latest FindFolders for one release. Those of different releases may overlap, since a disk can hang.
 type folderSearch struct {
-	release string
-	running bool
-	ended   time.Duration
-	err     error
+	release      *api.Release
+	running      bool
+	began, ended time.Duration
+	err          error
 }
+
+var errFoldersHang = errors.New("the disk with its folders does not answer")
 
 // hasFolders reports whether the release's folders have just been found. Otherwise it has them looked for.
 func (m *Machine) hasFolders(r *api.Release) bool {
-	last := &m.folders
+	last := m.folders[r.Id]
 	switch {
 	case !m.KeepsFolders:
 		return true
+	case last == nil:
+		last = &folderSearch{release: r}
+		m.folders[r.Id] = last
 	case last.running:
+		if m.reached(last.began + diskPatience) {
+			last.err = errFoldersHang
+		}
 		return false
-	case last.release != r.Id:
-		*last = folderSearch{release: r.Id}
 	case last.err == nil && m.now <= last.ended+verifiedFor+m.verifyTakes:
 		return true
 	case last.err != nil && !m.reached(last.ended+diskRetry):
 		return false
 	}
-	last.running = true
+	last.running, last.began = true, m.now
 	idle := m.program(func(p *api.Program) bool { return p.Phase != api.Program_PHASE_ENDED }) == nil
 	m.act(Action{FindFolders: &FindFolders{Release: r, Idle: idle}, Why: "find the folders of " + name(r)})
-	return false
+	return m.hasFolders(r) // This asks for a step in case it hangs.
+}
+
+// reviewFolders goes on looking for the folders that are missing, for as long as the host may want them.
+func (m *Machine) reviewFolders() {
+	for id, search := range m.folders {
+		switch wanted := id == m.want.GetId() || id == m.assigned.Release.GetId(); {
+		case !wanted && !search.running:
+			delete(m.folders, id)
+		case search.running || search.err != nil:
+			m.hasFolders(search.release)
+		}
+	}
 }
 
 // FoundFolders takes the result of a FindFolders.
-func (m *Machine) FoundFolders(now time.Duration, homeInUse bool, err error) {
-	m.homeInUse = homeInUse
-	m.folders.running, m.folders.ended, m.folders.err = false, now, err
+func (m *Machine) FoundFolders(now time.Duration, r *api.Release, homeInUse bool, err error) {
+	if fleet.HasOwnHome(r.Run) {
+		m.homeInUse = homeInUse
+	}
+	m.folders[r.Id] = &folderSearch{release: r, ended: now, err: err}
 }
 
-// folderTrouble says why the release's folders were not found, if they were the last to be looked for.
-func (m *Machine) folderTrouble(r *api.Release) error {
-	if r == nil || m.folders.release != r.Id {
-		return nil
+// folderTrouble says why the release's folders were not found.
+func (rs *releases) folderTrouble(r *api.Release) error {
+	if search := rs.folders[r.GetId()]; search != nil {
+		return search.err
 	}
-	return m.folders.err
+	return nil
 }

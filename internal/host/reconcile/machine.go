@@ -91,7 +91,6 @@ type Machine struct {
 	*permits
 	*prover
 	turn       turn
-	folders    folderSearch
 	sentDrains map[uint64]sentDrain // by program
 
 	// The choice of the last step.
@@ -113,7 +112,7 @@ func New(now time.Duration, config Config, memory *api.HostMemory, goal *api.Goa
 	s := &situation{
 		programs: &programs{step: &step{startedAt: now, now: now}},
 		releases: &releases{
-			Config: config, assigned: fleet.Assign(goal, config.Host), memory: &api.HostMemory{},
+			Config: config, assigned: fleet.Assign(goal, config.Host), memory: &api.HostMemory{}, folders: map[string]*folderSearch{},
 			failedAt: map[string]time.Duration{}, faultAt: map[string]time.Duration{}, firstFaultAt: map[string]time.Duration{},
 		},
 	}
@@ -145,6 +144,9 @@ func (m *Machine) Goal(signed *api.Signed, goal *api.Goal) bool {
 	m.memory.Goal, m.dirty = signed, true
 	return true
 }
+
+// Selects reports whether the goal would select the host with other labels.
+func (m *Machine) Selects(host *api.Node) bool { return fleet.Member(m.goal, host) }
 
 // Relabel takes the host's new labels, and reports whether the goal selects it with those.
 func (m *Machine) Relabel(host *api.Node) (member bool) {

@@ -35,7 +35,7 @@ func (m *Machine) makeWay(old *api.Program, next *api.Release, permitEnds time.D
 		m.obstacle.madeWay = true
 	}
 	m.permits.discard()
-	m.folders = folderSearch{}
+	delete(m.folders, next.Id)
 	mayTake := fleet.Millis(max(fleet.DrainFor(old).Ms, m.sentDrains[old.Id].ms)) + m.verifyTakes + m.startTimeout(next)
 	m.order("stop "+name(old.Release)+": "+name(next)+" is to start, and "+why, &api.SupervisorOrder{
 		Order:   &api.SupervisorOrder_Stop{Stop: old.Id},

@@ -17,6 +17,9 @@ func (f *failures) target() *api.Release {
 	if f.isUnsavedCandidate(release) && fallback != nil && !(f.served() && runs(f.serving(), release)) {
 		return fallback
 	}
+	if f.hasCandidate() && f.folderTrouble(release) != nil && fallback != nil && !f.served() {
+		return fallback
+	}
 	if !f.gaveUp(release) || fallback == nil {
 		return release
 	}

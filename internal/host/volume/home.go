@@ -8,11 +8,14 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
-// homesName is the folder of homes, beside the services' named folders. No service can have this name.
-const homesName = ".homes"
+// Homes are beside the identity folder. That is neither emptied nor missing while the agent runs, so a service without run.data depends
+// on no further disk.
+const homesSuffix = "-homes"
 
 // HomeIn returns the path in a folder of users that is a user's home, or a link to it.
 func HomeIn(usersDir string, id uint32) string {
@@ -22,34 +25,68 @@ func HomeIn(usersDir string, id uint32) string {
 // findHome returns the home of a service's own user. Most services keep nothing there, so it never fails: if there is no lasting place,
 // the home is in the agent's data folder.
 func (k *Keeper) findHome(id uint32, idle bool) string {
-	inData, recorded := HomeIn(UsersDir(k.DataDir), id), HomeIn(UsersDir(k.IdentityDir), id)
-	first, _ := os.Readlink(recorded)
-	home := first
-	if !isDir(home) {
-		home, _ = os.Readlink(inData)
-	}
-	if !isDir(home) {
-		if home != "" {
-			_ = os.Remove(inData) // It leads nowhere.
+	defer k.lock("", fmt.Sprint(id))()
+	inData, home := HomeIn(UsersDir(k.DataDir), id), filepath.Join(k.IdentityDir+homesSuffix, fmt.Sprint(id))
+	switch {
+	case isDir(home):
+	case isMountPoint(k.IdentityDir): // Beside it may be a container's own files, which do not last.
+	case isDir(inData):
+		if idle || k.programsReachHomes() {
+			moveBehindLink(inData, home)
 		}
-		place, err := k.place()
-		if err != nil || isDir(inData) && !idle {
-			return inData
+	default:
+		if former, _ := os.Readlink(inData); isDir(former) {
+			return former // The identity folder has moved.
 		}
-		if home = filepath.Join(place, homesName, fmt.Sprint(id)); isDir(inData) {
-			err = move(inData, home)
-		} else {
-			err = errors.Join(atomicfile.MkdirAll(home, 0o700), os.Lchown(home, int(id), int(id)))
-		}
-		if err != nil {
-			return inData
+		if atomicfile.EnsureDir(filepath.Dir(home), 0o711) == nil && atomicfile.MkdirAll(home, 0o700) == nil {
+			_ = os.Lchown(home, int(id), int(id))
 		}
 	}
-	if first == "" { // Otherwise the first home's disk may yet come back.
-		setLink(recorded, home)
+	if !isDir(home) {
+		if _, err := os.Stat(inData); errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
+			_ = os.Remove(inData) // It may be a link that leads nowhere.
+		}
+		return inData
 	}
 	setLink(inData, home)
 	return home
+}
+
+// moveHomesOut moves the homes that have files out of the agent's data folder.
+func (k *Keeper) moveHomesOut() {
+	entries, _ := os.ReadDir(UsersDir(k.DataDir))
+	for _, entry := range entries {
+		var id uint32
+		if _, err := fmt.Sscanf(entry.Name(), "%d.home", &id); err == nil && entry.IsDir() && !IsEmpty(HomeIn(UsersDir(k.DataDir), id)) {
+			k.findHome(id, false)
+		}
+	}
+}
+
+// programsReachHomes reports whether a running program that can reach the agent's data folder can follow a link from there to the homes.
+func (k *Keeper) programsReachHomes() bool {
+	for dir := filepath.Dir(k.IdentityDir); dir != filepath.Dir(dir) && !isWithin(k.DataDir, dir); dir = filepath.Dir(dir) {
+		if info, err := os.Stat(dir); err != nil || info.Mode()&0o001 == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// moveBehindLink moves a folder and leaves a link to it, in one step. Between two disks it does nothing.
+func moveBehindLink(from, to string) {
+	if atomicfile.EnsureDir(filepath.Dir(to), 0o711) != nil {
+		return
+	}
+	source, _ := describe(from)
+	if place, _ := describe(filepath.Dir(to)); source == nil || place == nil || source.MountPoint != place.MountPoint {
+		return
+	}
+	_ = os.Symlink(to, to)
+	if unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_EXCHANGE) != nil {
+		_ = os.Remove(to)
+	}
+	_ = atomicfile.SyncDir(filepath.Dir(to))
 }
 
 // caches are the folders of a home in which tools put what they can make again.

@@ -25,6 +25,8 @@ type record struct {
 	MountPoint string `json:"mount_point"`
 	Inode      uint64 `json:"inode"`
 	CreatedNs  int64  `json:"created_ns"` // zero if the file system does not say
+	// Found says that the folder had files of one of the machine's users before it was recorded, so they may not all be the service's.
+	Found bool `json:"found,omitempty"`
 }
 
 func (v volume) recordFile() string {
@@ -83,8 +85,20 @@ func (r *record) isSameFolder(other *record) bool {
 	return r != nil && other != nil && r.Inode == other.Inode && r.CreatedNs == other.CreatedNs
 }
 
+// overlaps reports whether a folder is the recorded one, or lies within or above it. A bind mount can give it another path.
+func (r *record) overlaps(dir string) bool {
+	for above := dir; above != filepath.Dir(above); above = filepath.Dir(above) {
+		if info, err := os.Stat(above); err == nil && info.Sys().(*syscall.Stat_t).Ino == r.Inode {
+			if recorded, err := os.Stat(r.Path); err == nil && os.SameFile(info, recorded) {
+				return true
+			}
+		}
+	}
+	return isWithin(dir, r.Path) || isWithin(r.Path, dir)
+}
+
 // lackOf takes what describe returned, and says why that cannot be the recorded data, if it cannot. Another folder that has files
-// is taken for a restored copy, unless it lies beneath where the disk should be mounted.
+// is taken for a restored copy, unless it is on another disk.
 func (r *record) lackOf(now *record, err error) string {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -93,6 +107,8 @@ func (r *record) lackOf(now *record, err error) string {
 		return ""
 	case !isMountPoint(r.MountPoint):
 		return "is on a disk that is not mounted"
+	case now.MountPoint != r.MountPoint:
+		return "is hidden by another disk"
 	case IsEmpty(now.Path):
 		return "has been replaced by an empty folder"
 	}

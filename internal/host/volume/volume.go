@@ -4,8 +4,8 @@
 // be emptied or replaced, so what identifies these folders and users is recorded beside the host's identity. A folder is made only if
 // there is no record of one. An operator accepts an empty start by removing the record.
 //
-// In the identity folder, volumes/SERVICE has a record for each run.data, and users says which service has which ids and home. The data
-// folder has links of the same names, which lead to the folders.
+// In the identity folder, volumes/SERVICE has a record for each run.data, and users says which service has which ids. In the data folder,
+// volumes and users have links to the folders and the homes.
 package volume
 
 import (
@@ -32,7 +32,7 @@ type Keeper struct {
 	// VolumesDir is where new folders are made. If it is empty, they go beside DataDir.
 	VolumesDir string
 
-	services sync.Map   // a *sync.Mutex for each, so that one service's disk holds up no other
+	locks    sync.Map   // a *sync.Mutex for each folder, so that one's disk holds up no other
 	claiming sync.Mutex // held while a folder is given to a service
 }
 
@@ -55,7 +55,6 @@ func UsersDir(dataDir string) string {
 // Find returns the folders for a program, or says why it must not start. If no program of the service is running, folders that lie
 // inside the agent's data folder are moved out of it.
 func (k *Keeper) Find(service string, run *api.Run, idle bool) (found Folders, err error) {
-	defer k.lock(service)()
 	firstID := k.keepIDs(service, run)
 	if firstID != 0 && fleet.HasOwnHome(run) {
 		found.Home = k.findHome(firstID, idle)
@@ -64,6 +63,7 @@ func (k *Keeper) Find(service string, run *api.Run, idle bool) (found Folders, e
 	if run.GetData() == "" {
 		return found, nil
 	}
+	defer k.lock(service, run.Data)()
 	v := volume{k, service, run.Data}
 	if found.Data, err = v.find(run, firstID, idle); err != nil {
 		return Folders{}, fmt.Errorf("run.data: %w", err)
@@ -74,7 +74,7 @@ func (k *Keeper) Find(service string, run *api.Run, idle bool) (found Folders, e
 
 // Adopt records the folder of a program that is running, if there is no record of it.
 func (k *Keeper) Adopt(service, data string) error {
-	defer k.lock(service)()
+	defer k.lock(service, data)()
 	v := volume{k, service, data}
 	if known, err := readRecord(v.recordFile()); known != nil || err != nil {
 		return err
@@ -87,12 +87,14 @@ func (k *Keeper) Adopt(service, data string) error {
 	if err != nil {
 		return err
 	}
+	now.Found = !v.isNamed() && belongsToMachine(dir)
 	return now.write(v.recordFile())
 }
 
-// AdoptAll records the users and the named folders that only the agent's data folder knows of.
+// AdoptAll records the users and the named folders that only the agent's data folder knows of, and moves the homes with files out of it.
 func (k *Keeper) AdoptAll() (err error) {
 	k.shareClaims()
+	k.moveHomesOut()
 	links := filepath.Join(k.DataDir, volumesName)
 	paths, _ := fs.Glob(os.DirFS(links), "[^.]*/*")
 	for _, path := range paths {
@@ -103,8 +105,8 @@ func (k *Keeper) AdoptAll() (err error) {
 	return err
 }
 
-func (k *Keeper) lock(service string) (unlock func()) {
-	mu, _ := k.services.LoadOrStore(service, new(sync.Mutex))
+func (k *Keeper) lock(owner, folder string) (unlock func()) {
+	mu, _ := k.locks.LoadOrStore([2]string{owner, folder}, new(sync.Mutex))
 	mu.(*sync.Mutex).Lock()
 	return mu.(*sync.Mutex).Unlock
 }
@@ -137,7 +139,8 @@ func (v volume) find(run *api.Run, firstID uint32, idle bool) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if !v.isNamed() && !known.isSameFolder(now) {
+	now.Found = !v.isNamed() && (known == nil || known.Found) && belongsToMachine(dir)
+	if !v.isNamed() && (now.Found || !known.isSameFolder(now)) {
 		if err := checkOwner(dir, run.GetUser(), firstID); err != nil {
 			return "", cmp.Or(v.checkUnclaimed(dir), err)
 		}
@@ -202,12 +205,18 @@ func (v volume) checkUnclaimed(dir string) error {
 	files, _ := fs.Glob(os.DirFS(records), "*/[^.]*")
 	for _, file := range files {
 		other, _ := readRecord(filepath.Join(records, file))
-		if service := filepath.Dir(file); other != nil && service != v.service && (isWithin(dir, other.Path) || isWithin(other.Path, dir)) {
+		if service := filepath.Dir(file); other != nil && service != v.service && other.overlaps(dir) {
 			return fmt.Errorf("%s belongs to the service %s: choose another folder or, if that has gone for good, run `rm %s` on the host",
 				other.Path, service, filepath.Join(records, file))
 		}
 	}
 	return nil
+}
+
+// belongsToMachine reports whether a folder has files, and an owner that is not one of a service's own users.
+func belongsToMachine(dir string) bool {
+	info, err := os.Lstat(dir)
+	return err == nil && ownerOf(info) < firstOwnID && !IsEmpty(dir)
 }
 
 // checkOwner keeps a slip in the service file from handing over a folder that others depend on.
@@ -225,7 +234,7 @@ func checkOwner(dir, userName string, firstID uint32) error {
 		wanted = account.Uid
 	}
 	if wanted != fmt.Sprint(ownerOf(info)) {
-		return fmt.Errorf("%s has files, and belongs to another user: if they are this service's, run `chown -R %s %[1]s`", dir, wanted)
+		return fmt.Errorf("%s has files, and belongs to another user: if they are this service's, drain the host and run `chown -R %s %[1]s`", dir, wanted)
 	}
 	return nil
 }

@@ -120,7 +120,17 @@ func TestOldFilesBeneathAMountPointDoNotStandInForTheDisk(t *testing.T) {
 	do(t, unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""), unix.Mount("tmpfs", dir, "tmpfs", 0, ""))
 	open(t, k, dir)
 	do(t, unix.Unmount(dir, 0))
-	expectRefusal(t, k, "db", dir, "not mounted")
+	do(t, os.Remove(expectRefusal(t, k, "db", dir, "not mounted")))
+
+	open(t, k, dir)
+	alias := t.TempDir()
+	do(t, unix.Mount(dir, alias, "", unix.MS_BIND, ""))
+	defer unix.Unmount(alias, 0)
+	expectRefusal(t, k, "copy", alias, "belongs to the service db")
+
+	do(t, unix.Mount("tmpfs", dir, "tmpfs", 0, ""))
+	defer unix.Unmount(dir, 0)
+	expectRefusal(t, k, "db", writeOrders(t, dir), "hidden by another disk")
 }
 
 func TestARenamedFolderOfVolumesIsFoundButACopyIsNotTaken(t *testing.T) {
@@ -177,8 +187,10 @@ func TestOnlyAServicesOwnFolderIsHandedToAnotherUser(t *testing.T) {
 	own := writeOrders(t, open(t, k, t.TempDir()))
 	_, err := k.Find("db", &api.Run{Data: own, User: "daemon"}, false)
 	do(t, err)
-	if _, err := k.Find("db", &api.Run{Data: writeOrders(t, t.TempDir()), User: "daemon"}, false); err == nil {
-		t.Error("somebody else's folder was accepted")
+	for _, dir := range []string{writeOrders(t, t.TempDir()), open(t, k, writeOrders(t, t.TempDir()))} {
+		if _, err := k.Find("db", &api.Run{Data: dir, User: "daemon"}, false); err == nil {
+			t.Error("somebody else's folder was accepted")
+		}
 	}
 }
 
@@ -198,11 +210,12 @@ func TestUsersAndHomesOutliveTheAgentsDataFolder(t *testing.T) {
 	}
 	writeOrders(t, home("db"))
 	empty(t, k.DataDir)
+	do(t, os.RemoveAll(k.DataDir+volumesSuffix))
 	// These two names hash to one block of ids.
 	if other, own := home("web-2023"), home("db"); other == own || !isFile(own+"/orders") {
 		t.Errorf("the homes are %s and %s", other, own)
 	}
-	do(t, os.RemoveAll(k.DataDir+volumesSuffix), os.WriteFile(k.DataDir+volumesSuffix, nil, 0o600))
+	do(t, os.RemoveAll(k.IdentityDir+homesSuffix), os.WriteFile(k.IdentityDir+homesSuffix, nil, 0o600))
 	writeOrders(t, home("db")) // A home that has no lasting place keeps nothing from starting.
 }
 
@@ -215,5 +228,19 @@ func TestCachesAndEmptyFoldersDoNotPutAHomeInUse(t *testing.T) {
 	}
 	if writeOrders(t, home+"/.local/share"); !hasKeptFiles(home) {
 		t.Error("it is not in use")
+	}
+}
+
+func TestAHomeLeavesTheDataFolderWhileItsProgramRuns(t *testing.T) {
+	needRoot(t)
+	k := newKeeper(t)
+	id, err := ClaimIDs(UsersDir(k.DataDir), "db")
+	old := writeOrders(t, HomeIn(UsersDir(k.DataDir), id))
+	if do(t, err, k.AdoptAll()); !isFile(old + "/orders") {
+		t.Error("the running program has lost its home")
+	}
+	empty(t, k.DataDir)
+	if found, _ := k.Find("db", &api.Run{}, true); !isFile(found.Home + "/orders") {
+		t.Error("the next program has lost it")
 	}
 }

@@ -27,7 +27,7 @@ func (r *Relay) adoptDismissal(signed *api.Signed) error {
 	d.goal, d.signed = goal, signed
 	if s := r.serviceNamed[goal.Service]; s != nil {
 		for h := range r.eachHost {
-			if p := h.part(s); p != nil && h.needsDismissal(p) {
+			if p := h.part(s); p != nil && r.needsDismissal(h, p) {
 				r.wake(h)
 			}
 		}
@@ -42,14 +42,15 @@ func (r *Relay) dismissalOf(service string) *dismissal {
 	return r.dismissals[service]
 }
 
-// needsDismissal reports whether the host has been left out of a service, and still goes by an older goal.
-func (h *Host) needsDismissal(p *part) bool {
+// needsDismissal reports whether the host has been left out of a service, and still goes by an older goal. One that only
+// its certificate's old labels leave out is told to renew that instead.
+func (r *Relay) needsDismissal(h *Host, p *part) bool {
 	d := p.service.dismissal.goal
 	if p.member || p.reported == nil || d == nil {
 		return false
 	}
-	return max(p.reported.Epoch, p.sentEpoch) < d.Epoch && !fleet.Member(d, h.node)
+	return max(p.reported.Epoch, p.sentEpoch) < d.Epoch && !fleet.Member(d, h.node) && !fleet.Member(d, r.listed(h))
 }
 
 // needsOrders reports whether the host must be sent a goal or a dismissal.
-func (h *Host) needsOrders(p *part) bool { return h.needsGoal(p) || h.needsDismissal(p) }
+func (r *Relay) needsOrders(h *Host, p *part) bool { return h.needsGoal(p) || r.needsDismissal(h, p) }

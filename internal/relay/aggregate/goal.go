@@ -40,7 +40,7 @@ func (r *Relay) adoptGoal(signed *api.Signed) error {
 		if !known {
 			r.count(h, h.report) // what it said of this service has been left out so far
 		}
-		if p := h.part(s); p != nil && h.needsOrders(p) {
+		if p := h.part(s); p != nil && r.needsOrders(h, p) {
 			r.wake(h)
 		}
 	}

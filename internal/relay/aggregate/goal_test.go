@@ -127,12 +127,13 @@ func TestALargeFanInIsAnsweredLessOftenUnlessTheLeaderIsLost(t *testing.T) {
 
 func TestAHostWithOldLabelsMustRenewBeforeItMayAsk(t *testing.T) {
 	b := newBench(t)
-	leader := b.lead(1, goal("web", 1))
+	leader := b.lead(1, sign(tierGoal(1, "db")))
 	relabelled := node(1, "east")
 	relabelled.Labels = map[string]string{"tier": "db"}
 	b.must(b.FromLeader(b.now, leader, &api.FromLeader{Term: 1, Directory: []*api.Node{relabelled}}))
 
 	old := b.join(1, "east")
+	b.report(old)
 	b.ask(old, 1, "new")
 	b.want("the old certificate is told to renew", b.ToHost(b.now, old).Renew, true)
 	b.want("its asks", old.asks, 0)

@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -83,13 +84,25 @@ func (r *Relay) Admit(node *api.Node) error {
 	return nil
 }
 
-// hasOldLabels reports whether the host's certificate has other labels than the directory gives it.
-func (r *Relay) hasOldLabels(h *Host) bool {
+// listed returns the host as the directory has it, or else as its certificate does.
+func (r *Relay) listed(h *Host) *api.Node {
 	if int(h.node.Number) >= len(r.fleet.hosts) {
-		return false
+		return h.node
 	}
-	known := r.fleet.hosts[h.node.Number]
-	return known != nil && !maps.Equal(known.Labels, h.node.Labels)
+	return cmp.Or(r.fleet.hosts[h.node.Number], h.node)
+}
+
+// hasOldLabels reports whether the host's certificate has other labels than the directory gives it.
+func (r *Relay) hasOldLabels(h *Host) bool { return !maps.Equal(r.listed(h).Labels, h.node.Labels) }
+
+// mayAsk reports whether a service's goal asks the same of the host under its certificate's labels as under the directory's.
+func (r *Relay) mayAsk(h *Host, service string) bool {
+	if !r.hasOldLabels(h) {
+		return true
+	}
+	s, listed := r.serviceNamed[service], r.listed(h)
+	return s != nil && fleet.Member(s.goal, h.node) && fleet.Member(s.goal, listed) &&
+		fleet.SameOrders(fleet.Assign(s.goal, h.node), fleet.Assign(s.goal, listed))
 }
 
 // Join adds a connection from the host that the certificate names. An earlier connection from that host is removed, and
@@ -139,7 +152,7 @@ func (r *Relay) FromHost(now time.Duration, h *Host, m *api.HostToRelay) error {
 	if err := r.takeTraffic(now, h, m.Traffic); err != nil {
 		return err
 	}
-	if m.Ask != nil && !r.hasOldLabels(h) {
+	if m.Ask != nil && r.mayAsk(h, m.Ask.Activation.GetService()) {
 		if err := r.takeAsk(now, h, m.Ask); err != nil {
 			return err
 		}
@@ -176,7 +189,7 @@ func (r *Relay) takeReport(now time.Duration, h *Host, m *api.HostToRelay) error
 		r.count(h, h.newest)
 	}
 	h.needsAck = h.needsAck || now >= h.noAckUntil || !r.hasLiveLeader(now)
-	if h.needsAck || slices.ContainsFunc(h.parts, h.needsOrders) {
+	if h.needsAck || slices.ContainsFunc(h.parts, func(p *part) bool { return r.needsOrders(h, p) }) {
 		r.wake(h)
 	}
 	return nil
@@ -213,7 +226,7 @@ func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 			}
 			m.Goals = append(m.Goals, s.signed)
 			p.sentEpoch, p.sentAssignment = s.goal.Epoch, s.shares.Of(h.node.Number)
-		} else if h.needsDismissal(p) {
+		} else if r.needsDismissal(h, p) {
 			m.Goals = append(m.Goals, s.dismissal.signed)
 			p.sentEpoch, p.sentAssignment = s.dismissal.goal.Epoch, nil
 		}
