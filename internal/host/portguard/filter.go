@@ -21,23 +21,27 @@ const (
 type Filter map[ebpf.AttachType]*ebpf.Program
 
 // Filter returns the filter for one of an owner's programs. Of the claimed ports it may bind only the given ones, and it may not
-// connect over loopback to another owner's passing ports.
+// connect, at any address of this host, to another owner's passing ports.
 func (t *Table) Filter(owner string, own []int) (Filter, error) {
 	bind := slices.Concat(allowPorts(own), t.allowUnlisted(0))
-	connect := slices.Concat(t.allowUnlisted(passingMark), asm.Instructions{
+	othersPort := slices.Concat(t.allowUnlisted(passingMark), asm.Instructions{
 		asm.LoadMem(asm.R2, asm.R0, 0, asm.DWord),
 		asm.LoadImm(asm.R3, int64(hashOf(owner)), asm.DWord),
 		asm.JEq.Reg(asm.R2, asm.R3, "allow"),
 	})
-	return newFilter(bind, slices.Concat(allowRemote4(ip4At), connect), slices.Concat(allowRemote6(), connect))
+	connect := slices.Concat(allowPorts(nil), othersPort)
+	hooks := onCalls(bind, slices.Concat(allowRemote4(ip4At), connect), slices.Concat(allowRemote6(), connect))
+	// Only routing shows that any other address is this host's. The call cannot fail by then, so the connection gets no answer.
+	hooks[ebpf.AttachCGroupInetEgress] = slices.Concat(allowAllButLocalConnecting(), othersPort)
+	return newFilter(hooks)
 }
 
 // ListenerFilter returns the filter for a socket that is to listen on one port, and that a program may inherit. The program can turn any
 // connection that it accepts into a blank socket, which still has this filter in place of its own.
-func ListenerFilter(own []int) (Filter, error) { return newFilter(allowPorts(own), nil, nil) }
+func ListenerFilter(own []int) (Filter, error) { return newFilter(onCalls(allowPorts(own), nil, nil)) }
 
 // The pieces of a filter each jump to "allow", or go on to the next. A call that passes them all is refused. R1 has the struct
-// bpf_sock_addr until allowUnlisted, which leaves the port's entry in R0.
+// bpf_sock_addr or __sk_buff until allowUnlisted, which takes a port in R2 and leaves its entry in R0.
 
 func allowPorts(ports []int) asm.Instructions {
 	instructions := asm.Instructions{asm.LoadMem(asm.R2, asm.R1, portAt, asm.Word)}
@@ -50,7 +54,6 @@ func allowPorts(ports []int) asm.Instructions {
 func (t *Table) allowUnlisted(mark int32) asm.Instructions {
 	return asm.Instructions{
 		// bpf_map_lookup_elem(ports, &key)
-		asm.LoadMem(asm.R2, asm.R1, portAt, asm.Word),
 		asm.Or.Imm32(asm.R2, mark),
 		asm.StoreMem(asm.RFP, -4, asm.R2, asm.Word),
 		asm.LoadMapPtr(asm.R1, t.ports.FD()),
@@ -87,23 +90,47 @@ func allowRemote6() asm.Instructions {
 	)
 }
 
-func newFilter(bind, connect4, connect6 asm.Instructions) (Filter, error) {
+// allowAllButLocalConnecting allows any packet but the first of a TCP connection to this host, and leaves that one's port in R2.
+func allowAllButLocalConnecting() asm.Instructions {
+	const deviceAt, socketAt = 40, 168   // in struct __sk_buff
+	const remotePortAt, stateAt = 48, 72 // in struct bpf_sock
+	const loopbackDevice = 1
+	return asm.Instructions{
+		asm.LoadMem(asm.R2, asm.R1, deviceAt, asm.Word),
+		asm.JNE.Imm32(asm.R2, loopbackDevice, "allow"),
+		asm.LoadMem(asm.R3, asm.R1, socketAt, asm.DWord),
+		asm.JEq.Imm(asm.R3, 0, "allow"),
+		asm.LoadMem(asm.R2, asm.R3, stateAt, asm.Word),
+		asm.JNE.Imm32(asm.R2, unix.BPF_TCP_SYN_SENT, "allow"),
+		asm.LoadMem(asm.R2, asm.R3, remotePortAt, asm.Half),
+	}
+}
+
+func onCalls(bind, connect4, connect6 asm.Instructions) map[ebpf.AttachType]asm.Instructions {
+	ofTCP := func(pieces asm.Instructions) asm.Instructions {
+		return append(asm.Instructions{asm.LoadMem(asm.R2, asm.R1, socketTypeAt, asm.Word), asm.JNE.Imm32(asm.R2, unix.SOCK_STREAM, "allow")}, pieces...)
+	}
+	return map[ebpf.AttachType]asm.Instructions{
+		ebpf.AttachCGroupInet4Bind: ofTCP(bind), ebpf.AttachCGroupInet6Bind: ofTCP(bind),
+		ebpf.AttachCGroupInet4Connect: ofTCP(connect4), ebpf.AttachCGroupInet6Connect: ofTCP(connect6),
+	}
+}
+
+func newFilter(hooks map[ebpf.AttachType]asm.Instructions) (Filter, error) {
 	filter := Filter{}
-	for hook, pieces := range map[ebpf.AttachType]asm.Instructions{
-		ebpf.AttachCGroupInet4Bind: bind, ebpf.AttachCGroupInet6Bind: bind,
-		ebpf.AttachCGroupInet4Connect: connect4, ebpf.AttachCGroupInet6Connect: connect6,
-	} {
-		instructions := slices.Concat(asm.Instructions{
-			asm.LoadMem(asm.R2, asm.R1, socketTypeAt, asm.Word),
-			asm.JNE.Imm32(asm.R2, unix.SOCK_STREAM, "allow"),
-		}, pieces, asm.Instructions{
-			asm.Mov.Imm(asm.R0, 0), // The caller gets EPERM.
+	for hook, pieces := range hooks {
+		kind := ebpf.CGroupSockAddr
+		if hook == ebpf.AttachCGroupInetEgress {
+			kind = ebpf.CGroupSKB
+		}
+		instructions := slices.Concat(pieces, asm.Instructions{
+			asm.Mov.Imm(asm.R0, 0), // The caller gets EPERM, or the packet is dropped.
 			asm.Return(),
 			asm.Mov.Imm(asm.R0, 1).WithSymbol("allow"),
 			asm.Return(),
 		})
 		program, err := ebpf.NewProgram(&ebpf.ProgramSpec{
-			Name: "fleetwave_ports", Type: ebpf.CGroupSockAddr, AttachType: hook, Instructions: instructions, License: "Apache-2.0",
+			Name: "fleetwave_ports", Type: kind, AttachType: hook, Instructions: instructions, License: "Apache-2.0",
 		})
 		if err != nil {
 			filter.Close()

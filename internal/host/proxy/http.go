@@ -197,6 +197,7 @@ func (e *exchange) pass(r *http.Request) error {
 	case r.ProtoMajor == 2:
 		return e.passToTransport(exactHTTP2{e.links.http2}, r)
 	case httpguts.HeaderValuesContainsToken(r.Header["Connection"], "Upgrade") && r.Header.Get("Upgrade") != "" && r.ContentLength == 0:
+		e.client = upgradable{e.client}
 		return e.passToTransport(exactHTTP1{e.links.upgrades}, r)
 	}
 	r.Header.Del("Upgrade") // A server may always decline an upgrade, and the body matters more.

@@ -10,21 +10,23 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"syscall"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
-// Many programs trust whoever connects from loopback. So only a client that came from there is passed on from there. Any other comes
-// from an address of the host that is not loopback: the one that it has reached, if possible.
+// Many programs trust whoever connects from loopback, or from their own host or its network. So only a client that came from an address
+// of this host is passed on from that. Any other comes from a spare address that stands for nobody, if the host can have those.
 
 var (
 	localOrigin = netip.AddrFrom4([4]byte{127, 0, 0, 1})
-	// otherOrigin is that of a client from elsewhere which has reached no address that could pass it on, as over IPv6.
+	// otherOrigin is that of a client from elsewhere.
 	otherOrigin = netip.IPv4Unspecified()
 
-	// spareSources are for when the host has no IPv4 address but loopback, or has no port left on any.
+	// spareSources are for those, and for when no port is left on an address of the host.
 	spareSources = netip.MustParsePrefix("240.70.87.0/24")
 	// reserved is the range around those. The internet does not use it, but some private networks do.
 	reserved = netip.MustParsePrefix("240.0.0.0/4")
@@ -36,7 +38,7 @@ func originOf(ctx context.Context) netip.Addr {
 	if !ok || ipOf(client.RemoteAddr()).IsLoopback() {
 		return localOrigin
 	}
-	if reached := ipOf(client.LocalAddr()); canPassRemoteClients(reached) {
+	if reached := ipOf(client.LocalAddr()); canPassRemoteClients(reached) && (reached == ipOf(client.RemoteAddr()) || routeSpareSourcesSeldom() != nil) {
 		return reached
 	}
 	return otherOrigin
@@ -93,10 +95,17 @@ func localSources(yield func(netip.Addr, error) bool) {
 	}
 }
 
-// remoteSources yields the origin, then the host's other addresses, and then the spare ones.
+// remoteSources yields the origin, and then the spare addresses. A host that cannot have those has only its own.
 func remoteSources(origin netip.Addr) iter.Seq2[netip.Addr, error] {
 	return func(yield func(netip.Addr, error) bool) {
 		if origin != otherOrigin && !yield(origin, nil) {
+			return
+		}
+		unrouted := routeSpareSourcesSeldom()
+		if unrouted == nil {
+			for source := spareSources.Addr().Next(); spareSources.Contains(source) && yield(source, nil); {
+				source = source.Next()
+			}
 			return
 		}
 		addresses, listErr := net.InterfaceAddrs()
@@ -106,14 +115,25 @@ func remoteSources(origin netip.Addr) iter.Seq2[netip.Addr, error] {
 				return
 			}
 		}
-		if err := cmp.Or(listErr, routeSpareSources()); err != nil {
-			yield(netip.Addr{}, noSource(err))
-			return
-		}
-		for source := spareSources.Addr().Next(); spareSources.Contains(source) && yield(source, nil); {
-			source = source.Next()
-		}
+		yield(netip.Addr{}, noSource(cmp.Or(listErr, unrouted)))
 	}
+}
+
+// lastRouting is how routeSpareSources last went.
+var lastRouting struct {
+	sync.Mutex
+	at  time.Time
+	err error
+}
+
+// routeSpareSourcesSeldom asks the kernel once a second at most, and not for each client.
+func routeSpareSourcesSeldom() error {
+	lastRouting.Lock()
+	defer lastRouting.Unlock()
+	if time.Since(lastRouting.at) > time.Second {
+		lastRouting.at, lastRouting.err = time.Now(), routeSpareSources()
+	}
+	return lastRouting.err
 }
 
 // routeSpareSources makes those addresses this host's own, as the kernel does with 127.0.0.0/8. It takes root, unless it has been done.

@@ -109,7 +109,7 @@ func TestOnlyALocalClientIsPassedOnFromLoopback(t *testing.T) {
 				// Each finds the connection to the program that the one before has left.
 				for _, c := range [][2]string{
 					{"127.0.0.1", "127.0.0.1"}, {"192.0.2.1", "192.0.2.1"}, {"198.51.100.1", "198.51.100.1"},
-					{"::1", "127.0.0.1"}, {"2001:db8::1", "192.0.2.1"},
+					{"::1", "127.0.0.1"}, {"2001:db8::1", "240.70.87.1"},
 				} {
 					if got := seenAs(t, front, c[0], how); got != c[1] {
 						t.Errorf("with %s a client of %s comes from %s, want %s", how, c[0], got, c[1])
@@ -176,7 +176,21 @@ func TestARemoteClientIsNotPassedToAnInheritedSocketFromLoopback(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	if got := ipOf(conn.LocalAddr()).String(); got != "192.0.2.1" {
+	if got := ipOf(conn.LocalAddr()).String(); got != "240.70.87.1" {
 		t.Errorf("the client comes from %s", got)
+	}
+}
+
+func TestARemoteClientDoesNotSeemToBeTheHost(t *testing.T) {
+	if !inOwnNetwork(t, "192.0.2.1/32") {
+		return
+	}
+	conn, err := backendThatTellsAddresses(t, api.Run_FRONT_TCP).Dial(withClient(t.Context(), remoteClient{}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if source := ipOf(conn.LocalAddr()); !spareSources.Contains(source) {
+		t.Errorf("the client comes from %s", source)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,6 +12,9 @@ import (
 
 // lingerLimit is how long a client may stay silent after the program has finished with its own half of a connection.
 const lingerLimit = 10 * time.Second
+
+// After a reset, the last bytes are passed on unless their receiver takes none for stallLimit.
+const stallLimit, flushPoll = time.Second, 5 * time.Millisecond
 
 // passConnection joins a client to one backend for as long as the connection lasts.
 func (r *Router) passConnection(client *net.TCPConn) {
@@ -24,12 +28,15 @@ func (r *Router) passConnection(client *net.TCPConn) {
 		server := conn.(*net.TCPConn)
 		defer server.Close()
 		sent := make(chan struct{})
+		near, far := &side{TCPConn: client}, &side{TCPConn: server}
 		go func() {
 			defer close(sent)
-			forward(server, client)
+			forward(far, near)
 		}()
-		forward(client, server)
-		linger(client, sent)
+		forward(near, far)
+		if linger(client, sent); far.wasReset() {
+			near.flush() // Closing resets a client that is still sending.
+		}
 		return true
 	})
 }
@@ -63,13 +70,52 @@ func isSilent(client *net.TCPConn) (silent bool) {
 	return silent
 }
 
+// A side is the connection to the client, or that to the program.
+type side struct {
+	*net.TCPConn
+	finished atomic.Bool // everything has been sent to it, and so has the end
+}
+
 // forward copies one direction of a connection, with splice(2). An orderly end is passed on as one, and an error as a
 // reset, so that the receiver cannot mistake a broken stream for a whole one.
-func forward(to, from *net.TCPConn) {
-	if _, err := io.Copy(to, from); err != nil {
+func forward(to, from *side) {
+	switch _, err := io.Copy(to.TCPConn, from.TCPConn); {
+	case to.wasReset():
+		// The other direction passes that on, after any answer that came before it. It may be stuck on a peer that only sends.
+		_ = from.SetWriteDeadline(time.Now().Add(stallLimit))
+	case err != nil || from.wasReset():
+		to.flush()
 		_ = to.SetLinger(0)
 		to.Close()
-		return
+	default:
+		to.finished.Store(true)
+		_ = to.CloseWrite()
 	}
-	_ = to.CloseWrite()
+}
+
+// wasReset asks the kernel, which tells only one call of a reset. If that is a write, the next read finds an orderly end.
+func (s *side) wasReset() bool {
+	info := s.info()
+	return info != nil && info.State == unix.BPF_TCP_CLOSE && !s.finished.Load()
+}
+
+// flush waits until what was written has arrived, for as long as it moves. A reset discards the rest.
+func (s *side) flush() {
+	var arrived uint64
+	for moved := time.Now(); time.Since(moved) < stallLimit; time.Sleep(flushPoll) {
+		info := s.info()
+		if info == nil || info.State == unix.BPF_TCP_CLOSE || info.Unacked+info.Notsent_bytes == 0 {
+			return
+		} else if info.Bytes_acked > arrived {
+			arrived, moved = info.Bytes_acked, time.Now()
+		}
+	}
+}
+
+// info returns nil once the connection has been closed.
+func (s *side) info() (info *unix.TCPInfo) {
+	if raw, err := s.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { info, _ = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+	}
+	return info
 }

@@ -166,6 +166,13 @@ func (s *supervisor) adoptStopping(r *programRecord) error {
 		return err
 	}
 	_ = p.process.resume(p.template, s.log) // It is being stopped in any case.
+	if r.Port != 0 {
+		p.port = s.claims.keepPort(r.Port)
+	}
+	p.namedPorts = map[string]*port{}
+	for name, number := range r.NamedPorts {
+		p.namedPorts[name] = s.claims.keepPort(number)
+	}
 	p.status.Phase, p.status.Healthy = api.Program_PHASE_DRAINING, false
 	p.retire()
 	if p.run.GetReplace() == api.Run_REPLACE_STOP_FIRST {
@@ -250,7 +257,7 @@ func (s *supervisor) adoptProgram(r *programRecord) (*program, error) {
 	}
 	p.setBackend()
 	_ = p.setNamedPorts(func(name string) (*port, error) { return s.claims.keepPort(r.NamedPorts[name]), nil })
-	_ = s.claims.claimFixed(p) // The claims of the predecessor still stand.
+	_ = s.claims.claimFixed(p, s.programs) // The claims of the predecessor still stand.
 	p.template.portFilter, _ = s.claims.filterFor(p)
 	return p, nil
 }

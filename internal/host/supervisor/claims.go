@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/portguard"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 )
@@ -17,12 +18,25 @@ type claims struct {
 	mu      sync.Mutex
 	table   *portguard.Table
 	service string
-	fixed   []int // the ports that the settings of the latest program name
+	fixed   []int // the ports that the settings of the latest programs name
 	drawn   []int // the ports that have been drawn for programs that have not ended
 }
 
-// claimFixed claims the ports that a program's settings name. They stay claimed while no program runs.
-func (c *claims) claimFixed(p *program) (err error) {
+// claimFixedPorts claims the ports that the settings of the programs name. They stay claimed while no program runs.
+func (s *supervisor) claimFixedPorts() error {
+	s.claiming.Lock()
+	defer s.claiming.Unlock()
+	s.mu.Lock()
+	live := slices.DeleteFunc(slices.Clone(s.programs), func(p *program) bool { return p.status.Phase == api.Program_PHASE_ENDED })
+	s.mu.Unlock()
+	if len(live) == 0 {
+		return nil
+	}
+	return s.claims.claimFixed(live[len(live)-1], live)
+}
+
+// claimFixed claims the fixed ports of the newest program, and of some others.
+func (c *claims) claimFixed(p *program, others []*program) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if dir := p.order.GetPortsDir(); c.table == nil && dir != "" {
@@ -31,6 +45,11 @@ func (c *claims) claimFixed(p *program) (err error) {
 		}
 	}
 	c.service, c.fixed = p.order.GetEnv()["FLEETWAVE_SERVICE"], p.fixedPorts()
+	for _, other := range others {
+		c.fixed = append(c.fixed, other.fixedPorts()...)
+	}
+	slices.Sort(c.fixed)
+	c.fixed = slices.Compact(c.fixed)
 	return c.publish()
 }
 

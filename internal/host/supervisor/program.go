@@ -157,7 +157,7 @@ func (s *supervisor) launch(p *program) (err error) {
 		delete(env, secret.Name)
 	}
 
-	if err := s.claims.claimFixed(p); err != nil {
+	if err := s.claimFixedPorts(); err != nil {
 		s.logf(p, "may lose its ports to other services: %v", err)
 	}
 	var socket *os.File
@@ -345,6 +345,7 @@ func (s *supervisor) end(p *program) {
 	for _, port := range p.ports() {
 		port.release()
 	}
+	_ = s.claimFixedPorts() // The start has reported what is wrong with the table.
 	p.template.portFilter.Close()
 	if p.notifier != nil {
 		p.notifier.Close()

@@ -102,6 +102,7 @@ type rig struct {
 	run                 *api.Run
 	renewable           bool
 	candidate           bool
+	portsDir            string
 	portListens         map[string]string
 
 	client     *Client
@@ -238,7 +239,7 @@ func (r *rig) startBy(permitEnds time.Duration, command []string) uint64 {
 	return r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
 		Program: r.orders + 1, Release: &api.Release{Build: "b", Run: run}, ByNs: int64(permitEnds),
 		StartTimeoutMs: run.Health.StartTimeoutMs, Dir: r.build, Listen: r.address, PortListens: r.portListens, Renewable: r.renewable,
-		Env: map[string]string{"FLEETWAVE_HOST": "h1"}, Candidate: r.candidate,
+		Env: map[string]string{"FLEETWAVE_HOST": "h1"}, Candidate: r.candidate, PortsDir: r.portsDir,
 	}}})
 }
 

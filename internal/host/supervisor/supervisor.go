@@ -46,6 +46,7 @@ type supervisor struct {
 	containers contain.Runtime
 	layers     oci.Layers
 	claims     claims
+	claiming   sync.Mutex // orders the calls of claimFixedPorts; taken before mu
 	router     *proxy.Router
 	now        func() time.Duration // the boot clock
 	finished   context.Context
