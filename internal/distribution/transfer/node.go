@@ -7,6 +7,7 @@
 package transfer
 
 import (
+	"maps"
 	"context"
 	"log/slog"
 	"net"
@@ -82,6 +83,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.tasks.Go(func() { n.accept(ctx) })
 	ticker := time.NewTicker(syncEvery)
 	defer ticker.Stop()
+	labels := n.Identity.Node().Labels
 	for ctx.Err() == nil {
 		memberListChanged := n.Identity.MemberListChanged()
 		stores, onDisk := n.Identity.Servers(api.Role_ROLE_STORE), n.Cache.List()
@@ -89,6 +91,12 @@ func (n *Node) Run(ctx context.Context) error {
 		n.update(func(now swarm.Time) {
 			n.signedFor = signedFor
 			n.core.SetStores(stores)
+			if present := n.Identity.Node().Labels; !maps.Equal(labels, present) {
+				labels = present
+				for _, c := range n.contacts {
+					n.hangUp(now, c) // A peer knows this node by the certificate that their link was made with.
+				}
+			}
 			n.reviewWatches(now)
 			n.syncBuilds(now, onDisk)
 			n.syncContacts(ctx, now)

@@ -122,7 +122,7 @@ func runFields(r *api.Run, startFirstStated *bool) fields {
 		// How long a program has to finish before it is killed. One with `data` or a `:rw` mount is waited for unless this is stated. Default: `30s`.
 		"drain": func(v value) { r.DrainMs, r.DrainStated = v.millis(1), true },
 		// Or `SIGINT`, `SIGQUIT`, `SIGHUP`, `SIGUSR1`, `SIGUSR2`, `SIGWINCH`, `SIGKILL`. Default: `SIGTERM`.
-		"stop_signal": func(v value) { r.StopSignal = v.oneOf(fleet.StopSignals...) },
+		"stop_signal": func(v value) { r.StopSignal, r.StopSignalStated = v.oneOf(fleet.StopSignals...), true },
 		// With `main`, only the command's own process gets the stop signal, and the others get it once that has exited. Default: `all`.
 		"stop_signal_to": func(v value) { r.SignalMainFirst = v.oneOf("all", "main") == "main" },
 		// How many old programs may be draining on a host. Beyond that, the oldest has its drain cut short. Default: 3.
