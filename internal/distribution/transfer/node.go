@@ -7,9 +7,9 @@
 package transfer
 
 import (
-	"maps"
 	"context"
 	"log/slog"
+	"maps"
 	"net"
 	"sync"
 	"time"
