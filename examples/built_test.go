@@ -58,7 +58,7 @@ func TestNoRequestFailsThroughACommitAndARollback(t *testing.T) {
 			fleet.Do(t, "rollback", e.name)
 			service.awaitOnly(t, first)
 			if e.name == "limits" {
-				fleet.Do(t, "thaw", e.name)
+				fleet.Do(t, "thaw", e.name, "--ship-again")
 				repository.replace("server.py", "CACHE_MIB = 8", "CACHE_MIB = 400")
 				repository.commit()
 				// Like the commits before, this waits for the builder, which has the other examples to build too.

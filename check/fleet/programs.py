@@ -27,9 +27,9 @@ def rough_day(f, storm):
             time.sleep(35)
         storm.calm(r)
     stable = f.settle("stable")
-    f.settle("withdrawn")
+    withdrawn = f.settle("withdrawn")
     f.damage("h1", stable["release"]["build"]), f.power_off("h2")
-    f.must("P5", "Rollback", service="app")
+    f.must("P5", "Rollback", service="app", rollout=withdrawn["id"])
     f.start("h2"), f.strike("h3", "program")
     with f.excused("h4"):
         f.strike("h4", "supervisor")

@@ -93,10 +93,6 @@ func (control) Freeze(ctx context.Context, req *api.ServiceOrder) (*api.Done, er
 	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Freeze{Freeze: req}})
 }
 
-func (control) Thaw(ctx context.Context, req *api.ServiceOrder) (*api.Done, error) {
-	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Thaw{Thaw: req}})
-}
-
 func (control) HoldCommit(ctx context.Context, req *api.CommitOrder) (*api.Done, error) {
 	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_HoldCommit{HoldCommit: req}})
 }

@@ -90,6 +90,10 @@ func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api
 	return read(ctx, readService(req.Service, func(t *term, svc *state.Service) *api.GetServiceResponse {
 		described := describeService(ctx, t, svc)
 		described.EarlierReleases = svc.EarlierReleases()
+		rolledBack, _ := svc.RolledBackCommits()
+		for _, c := range slices.DeleteFunc(rolledBack, state.StaysOut) {
+			described.RolledBackCommits = append(described.RolledBackCommits, c.Id)
+		}
 		described.Held = svc.HeldChanges(req.WithBranch)
 		for _, bar := range svc.Bars[max(0, len(svc.Bars)-barsListed):] {
 			described.Barred = append(described.Barred,

@@ -401,18 +401,20 @@ func TestAnIgnoredHostStaysInTheStageWhoseRolloutMayCountItAgain(t *testing.T) {
 	spec.Stages = []*api.RolloutStage{{Name: "early", Hosts: early}, {Name: "late", Approval: true}}
 	spec.Policy.BakeMs, spec.Policy.DeadlineMs = 20_000, 120_000
 	r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
-	label := func(h *host, ring string) {
+	label := func(h *host, ring string) *api.Command {
 		change := &api.ChangeNodeRequest{Name: h.Name, Action: api.ChangeNodeRequest_ACTION_LABEL, SetLabels: map[string]string{"ring": ring}}
-		r.Must(&api.Command{By: "ann", Kind: &api.Command_ChangeNode{ChangeNode: change}})
+		return &api.Command{By: "ann", Kind: &api.Command_ChangeNode{ChangeNode: change}}
 	}
 	for _, h := range r.hosts[:4] {
-		label(h, "early")
+		r.Must(label(h, "early"))
 	}
 	away := r.hosts[0]
 	away.dead = true
 	r.runFor(70 * time.Second)
 	next := r.ship("v2")
-	label(away, "late")
+	if r.Do(label(away, "late")).Err == nil {
+		t.Error("the host has the labels of a stage that has not approved what it is about to get")
+	}
 	r.runFor(5 * time.Second)
 	away.dead = false
 	if ending := r.ending(next); ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // A busy service goes through its good releases in minutes, and a fault can take a day to show. So a few older successes are kept
@@ -90,7 +91,10 @@ func (svc *Service) relistSuccesses(build string) (undo func()) {
 // EarlierReleases returns what a rollback can go to, newest first.
 func (svc *Service) EarlierReleases() []*api.Release {
 	kept := svc.keptReleases()
-	return kept[min(1, len(kept)):]
+	stable, code := svc.Stable(), codeOf(svc.Stable())
+	return slices.DeleteFunc(kept, func(r *api.Release) bool {
+		return r.Build == stable.GetBuild() && codeOf(r) == code || fleet.Moved(stable.GetRun(), r.Run) != ""
+	})
 }
 
 // withRelease adds a release to a list that has the newest first, unless that has its success already.

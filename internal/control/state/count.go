@@ -70,6 +70,9 @@ func (s *State) relabel(by string, n *api.Node, change *api.ChangeNodeRequest) e
 	if err := fleet.CheckNode(n); err != nil {
 		return reject(Invalid, "%v", err)
 	}
+	if err := s.checkStaysInStage(n); err != nil {
+		return err
+	}
 	n.LabelsVersion = s.data.Serial + 1
 	s.putNode(n)
 	for _, svc := range s.Services() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func mode(value string) func(*api.Run) {
@@ -151,4 +152,27 @@ func TestARollbackToAReleaseRejectsAWaitingFileWithTheUndoneSettings(t *testing.
 	if shipped(l, "v3"); l.Svc().Stable().Run.Env["MODE"] != "" {
 		t.Error("the settings have returned")
 	}
+}
+
+func TestARollbackCanGoToEveryReleaseThatIsOffered(t *testing.T) {
+	l := withPasswords(t)
+	applyRun(l, false, func(run *api.Run) { run.Overrides = nil })
+	for i := range 6 {
+		shipped(l, fmt.Sprint("v", i+2))
+	}
+	rotated(l, "main-2")
+	rejected(l, &api.Command{Kind: &api.Command_DeleteSecret{DeleteSecret: &api.DeleteSecretRequest{Service: ServiceName, Name: "b"}}}, "could return to")
+	for _, r := range l.Svc().EarlierReleases() {
+		l.Must(rollbackBy(&api.RollbackRequest{To: r.Rollout}))
+	}
+	wantRunning(l, "v1/main-2")
+}
+
+func TestTheBuildThatStandsForTheInstalledAgentsIsNeverBarred(t *testing.T) {
+	l := New(t, 3, nil)
+	l.OtherService = fleet.AgentService
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: fleet.AgentSpec(nil, 0)}})
+	opened(l, "installed")
+	l.Must(rollback())
+	opened(l, "installed")
 }

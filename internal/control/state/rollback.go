@@ -264,7 +264,8 @@ func (s *State) withdrawFault(svc *Service, w withdrawal, f fault) {
 	if f.allSince {
 		svc.rejectFilesWith(before.Run, w.bad, byOperator)
 	}
-	if newBuild {
+	// The agents' first build stands for the installed ones, and every upgrade needs it.
+	if installedAgents := svc.Name() == fleet.AgentService && w.bad.Previous == nil; newBuild && !installedAgents {
 		// The goal names only the last few bars, so those must be of the builds that hosts are most likely to have.
 		for _, r := range slices.Backward(releases) {
 			if f.olderBuilds[r.Build] || r.Build == w.bad.Release.Build {
@@ -302,7 +303,7 @@ func (s *State) removeFromStages(svc *Service, f fault, decided *api.Stamp) {
 	svc.dropReleases(f.covers)
 	for i, stage := range svc.Stages {
 		if back := svc.StableIn(i); back != nil && back != left[i] {
-			stage.Good[0] = withDataOf(left[i], s.withNewestSecrets(svc, back, left[i], f.changes))
+			stage.Good[0] = withDataOf(left[i], f.withoutItsSecrets(s.withNewestSecrets(svc, back, left[i], f.changes)))
 		}
 	}
 	s.recallReplaced(svc, left, decided)

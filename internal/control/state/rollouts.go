@@ -489,7 +489,7 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 // A service that is shipped by hand is frozen too if a gate would let the release in again.
 func (svc *Service) stopTrain(r *api.Rollout, reason string) {
 	if svc.Spec.Source != nil || r.StageIndex > 0 && r.Ending.GetCause() == api.Cause_CAUSE_ABORTED {
-		svc.FrozenBecause = fmt.Sprintf("rollout %s was %s", r.Id, reason)
+		svc.addFreeze(fmt.Sprintf("rollout %s was %s", r.Id, reason))
 	}
 }
 
@@ -501,7 +501,7 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 	var did string
 	switch req.Action {
 	case api.SteerRequest_ACTION_PAUSE:
-		did, r.PausedBy = "paused", cmd.By+suffix(": ", req.Reason)
+		did, r.PausedBy = "paused", withReason(r.PausedBy, cmd.By+suffix(": ", req.Reason))
 	case api.SteerRequest_ACTION_RESUME:
 		did, r.PausedBy = "resumed", ""
 	case api.SteerRequest_ACTION_PROMOTE:

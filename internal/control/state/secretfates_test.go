@@ -145,3 +145,30 @@ func TestARolloutListsOnlyTheRevisionsThatItBrings(t *testing.T) {
 		}
 	}
 }
+
+func TestASecretThatTheFirstStageKeptIsRejectedWhenItFailsInALaterOne(t *testing.T) {
+	l := withPasswords(t)
+	inStages(l, 2)
+	l.Must(setSecret("main", "bad"))
+	shipped(l, "v2")
+	l.Must(fail(entered(l, 1, l.Svc().Stable().Sequence), api.Cause_CAUSE_VERDICT))
+	l.Must(thawOf(true))
+	l.Must(succeed(settingsOpened(l), 3))
+	l.Must(fail(entered(l, 1, l.Svc().Stable().Sequence), api.Cause_CAUSE_VERDICT))
+	wantRunning(l, "v1/main-1", "v1/main-1")
+	if pending := l.Svc().PendingSettings(); len(pending.GetRejectedSecrets()) != 1 || l.Svc().DueChanges() != nil {
+		t.Errorf("the service has %v", pending)
+	}
+}
+
+func TestChangesThatFailTogetherAreListedAsToBeRetried(t *testing.T) {
+	l := withPasswords(t)
+	applyRun(l, true, mode("bad"))
+	l.Must(setSecret("main", "sound"))
+	for range 2 {
+		l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
+	}
+	if got := l.Svc().PendingSettings().RetriedRevisions; !slices.Equal(got, []uint32{l.Svc().SettingsRevision}) {
+		t.Errorf("the revisions %v are to be retried", got)
+	}
+}

@@ -68,9 +68,9 @@ func (s *State) deleteSecret(by string, req *api.DeleteSecretRequest) error {
 		return reject(NotFound, "%s has no secret called %s: see `fleetwave secret list`", req.Service, req.Name)
 	}
 	svc, _ := s.Service(req.Service)
-	if slices.ContainsFunc(s.data.Secrets, func(secret *api.Secret) bool { return named(secret) && svc.usesSecret(secret) }) {
-		return reject(Conflict, "secret %s is used by the settings of %s, or by one of the %d releases that a rollback could return to",
-			req.Name, req.Service, keptGoodReleases)
+	offered := svc != nil && slices.ContainsFunc(svc.EarlierReleases(), func(r *api.Release) bool { return versionIn(r.Run, req.Name) != nil })
+	if offered || slices.ContainsFunc(s.data.Secrets, func(secret *api.Secret) bool { return named(secret) && svc.usesSecret(secret) }) {
+		return reject(Conflict, "secret %s is used by the settings of %s, or by one of the releases that a rollback could return to", req.Name, req.Service)
 	}
 	if svc != nil && fleet.SendsToSite(svc.Spec, req.Name) {
 		return reject(Conflict, "secret %s is used by source.forge or rollout.compare of %s", req.Name, req.Service)

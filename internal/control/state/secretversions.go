@@ -92,6 +92,17 @@ func (s *State) withNewestSecrets(svc *Service, back, left *api.Release, atFault
 	})
 }
 
+// withoutItsSecrets takes a fault's versions out of an older release, which has them if it has kept them through an earlier rollback.
+func (f fault) withoutItsSecrets(r *api.Release) *api.Release {
+	return withVersions(r, func(ref *api.SecretRef) *api.Secret {
+		atFault := slices.ContainsFunc(f.changes, func(change *api.SettingsChange) bool { return change.Secret.GetId() == ref.Id })
+		if before := versionIn(f.from, ref.Name); atFault && before != nil {
+			return &api.Secret{Version: before.Version, Id: before.Id}
+		}
+		return nil
+	})
+}
+
 // versionToKeep returns the version of a secret in the release that a stage leaves, or else its newest. It is nil if that is at fault
 // or has been rejected.
 func (s *State) versionToKeep(svc *Service, ref *api.SecretRef, left *api.Release, atFault []*api.SettingsChange) *api.Secret {

@@ -213,6 +213,9 @@ func (svc *Service) PendingSettings() *api.PendingSettings {
 	}
 	for _, change := range svc.unheldChanges() {
 		pending.RollOut = pending.RollOut || !svc.carrying(change) && svc.alters(change)
+		if change.Rollout != "" && !svc.carrying(change) && svc.alters(change) {
+			pending.RetriedRevisions = append(pending.RetriedRevisions, change.Revision)
+		}
 		pending.DueRevision = max(pending.DueRevision, change.Revision)
 	}
 	for _, change := range newestWaiting(svc.Changes) {

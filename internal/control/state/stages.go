@@ -97,6 +97,23 @@ func (s *State) placedIn(svc *Service, stage int, counting *api.Rollout) *roarin
 	return roaring.Xor(svc.selected[stage], moving)
 }
 
+// checkStaysInStage refuses labels that put a host in a later stage than that of a rollout which counts it. It would get that release
+// without the gate.
+func (s *State) checkStaysInStage(host *api.Node) error {
+	for _, svc := range s.Services() {
+		r := svc.Running()
+		if r == nil || int(r.StageIndex) == svc.lastStage() || !fleet.Selects(svc.Spec.Hosts, host) {
+			continue
+		}
+		counted := Hosts(r.CountedHosts).Contains(host.Number) || Hosts(r.IgnoredHosts).Contains(host.Number)
+		if counted && fleet.StageOf(svc.Spec.Stages, host) > int(r.StageIndex) {
+			return reject(Conflict, "%s cannot leave stage %s of %s while rollout %s is counting it: freeze the service, and wait for it or abort it",
+				host.Name, r.Stage, svc.Name(), r.Id)
+		}
+	}
+	return nil
+}
+
 // NeedsRegrouping reports whether some host follows another stage than the one that its labels call for, and may move now.
 func (s *State) NeedsRegrouping(svc *Service) bool {
 	for i, stage := range svc.Stages[:svc.lastStage()] {

@@ -28,12 +28,19 @@ func secretFilesPattern(serviceDir string) string {
 	return fmt.Sprintf("fleetwave-secrets-%x-*", sum[:8])
 }
 
+func withoutLineEnd(text string) string {
+	if line, found := strings.CutSuffix(text, "\r\n"); found {
+		return line
+	}
+	return strings.TrimSuffix(text, "\n")
+}
+
 // addSecrets gives the program the variables that come from secrets. The program's user must have been chosen.
 func (p *program) addSecrets(serviceDir string) (err error) {
 	for _, secret := range p.order.GetSecrets() {
 		p.template.secrets.Add(string(secret.Value))
 		// A file gets the exact bytes. A variable does without the line break that echo and editors add.
-		value := strings.TrimSuffix(string(secret.Value), "\n")
+		value := withoutLineEnd(string(secret.Value))
 		if secret.AsFile {
 			if value, err = p.template.writeSecretFile(serviceDir, secret.Name, secret.Value); err != nil {
 				return err

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -32,26 +33,43 @@ func (a *app) watchCommand() *cobra.Command {
 				ctx, cancel = context.WithTimeout(ctx, timeout)
 				defer cancel()
 			}
-			rollout, err := a.awaitSettings(ctx, args[0], revision)
-			if rollout == nil && err == nil {
-				rollout, err = a.findRollout(ctx, args[0])
-			}
-			if connect.CodeOf(err) == connect.CodeUnavailable {
-				return &exitError{ExitUnknown, err}
-			} else if err != nil {
-				return err
-			}
-			view := a.newProgress()
-			defer view.close()
-			view.begin(rollout)
-			if rollout.Ending != nil {
-				return a.printEnding(rollout, view)
-			}
-			return a.follow(ctx, rollout, nil, false, view)
+			return a.watch(ctx, args[0], revision)
 		}))
 	c.Flags().DurationVar(&timeout, "timeout", 0, "stop watching after this long, and exit with code 5 (outcome unknown)")
 	c.Flags().Uint32Var(&revision, "revision", 0, "follow the rollout of the settings with this `number`, even if it has ended")
 	return a.onService(c)
+}
+
+// watch follows a rollout or, if a revision of the settings is named, each try of that.
+func (a *app) watch(ctx context.Context, name string, revision uint32) (ending error) {
+	for followed := ""; ; {
+		rollout, err := a.awaitSettings(ctx, name, revision)
+		if rollout == nil && err == nil {
+			rollout, err = a.findRollout(ctx, name)
+		}
+		switch {
+		case connect.CodeOf(err) == connect.CodeUnavailable:
+			return &exitError{ExitUnknown, err}
+		case err != nil:
+			return err
+		case rollout.Id == followed:
+			return ending
+		}
+		followed, ending = rollout.Id, a.watchRollout(ctx, rollout)
+		if exit, ok := errors.AsType[*exitError](ending); revision == 0 || !ok || exit.code != ExitRolledBack {
+			return ending
+		}
+	}
+}
+
+func (a *app) watchRollout(ctx context.Context, rollout *api.Rollout) error {
+	view := a.newProgress()
+	defer view.close()
+	view.begin(rollout)
+	if rollout.Ending != nil {
+		return a.printEnding(rollout, view)
+	}
+	return a.follow(ctx, rollout, nil, false, view)
 }
 
 // findRollout returns the newest rollout of the service with that name or, if there is none, the rollout whose id
@@ -172,8 +190,11 @@ func describeEnding(r *api.Rollout) string {
 		withheld = "\nIt left out settings that had been rejected. They stay out until they are applied again."
 	}
 	if r.Ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
-		return fmt.Sprintf("Rolled back after %s, to %s: %s", took, describeReturn(r.Previous, r.Release), r.Ending.Reason) +
-			withheld + adviceAfterRollback(r)
+		to := ", to " + describeReturn(r.Previous, r.Release)
+		if r.Ending.Cause == api.Cause_CAUSE_OPERATOR || r.Ending.Cause == api.Cause_CAUSE_OVERTAKEN {
+			to = "" // The same order may have withdrawn the previous release too.
+		}
+		return fmt.Sprintf("Rolled back after %s%s: %s", took, to, r.Ending.Reason) + withheld + adviceAfterRollback(r)
 	}
 	text := fmt.Sprintf("Succeeded in %s: %d of %s healthy on %s.",
 		took, r.Ending.HealthyCount, count(r.HostCount, "host")+inStage(r), describeChange(r.Release, r.Previous))

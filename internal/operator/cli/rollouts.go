@@ -217,6 +217,14 @@ func (a *app) printUndone(r *api.Rollout, now *api.GetServiceResponse) {
 	if r.StageIndex == 0 {
 		back = cmp.Or(now.GetGoal().GetStable(), back)
 	}
+	if back.GetSequence() > r.Release.Sequence { // The order is a repeat.
+		a.printf("Rolled back rollout %s%s. Hosts have gone on to a newer release since.", r.Id, inStage(r))
+		return
+	}
+	r, back = proto.CloneOf(r), proto.CloneOf(back)
+	for _, ref := range append(fleet.SecretRefs(r.Release.Run), fleet.SecretRefs(back.GetRun())...) {
+		ref.Version, ref.Id = 0, "" // Secrets do not go back, whatever versions these releases began with.
+	}
 	onlySettings := back.GetBuild() == r.Release.Build && back.GetId() != r.Release.Id
 	switch returning := describeReturn(back, r.Release); {
 	case onlySettings:

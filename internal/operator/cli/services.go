@@ -61,14 +61,26 @@ func (a *app) freezeCommand() *cobra.Command {
 }
 
 func (a *app) thawCommand() *cobra.Command {
-	var replaceHotfix bool
-	c := a.serviceOrder("thaw", "Let a service's commits roll out again", "Thawed %s.",
-		func(controllers *client.Client, ctx context.Context, order *api.ServiceOrder) (*api.Done, error) {
-			order.ReplaceHotfix = replaceHotfix
-			return controllers.Thaw(ctx, order)
+	var order api.ServiceOrder
+	c := a.order("thaw SERVICE", "Let a service's commits roll out again", func(ctx context.Context, key string, args []string) error {
+		order.Key, order.Service = key, args[0]
+		again := a.fetchService(ctx, order.Service).GetRolledBackCommits()
+		done, err := a.client.Thaw(ctx, &order)
+		if err != nil {
+			return orderError(err, key)
+		}
+		return a.show(done, func() {
+			a.printf("Thawed %s.", order.Service)
+			for _, commit := range again {
+				a.printf("Commit %s was rolled back, and goes out again with the next build.", short(commit))
+			}
 		})
-	c.Flags().BoolVar(&replaceHotfix, "replace-hotfix", false, "go ahead, although the next commit replaces a build that was shipped by hand")
-	return c
+	})
+	reasonFlag(c, &order.Reason)
+	c.Flags().BoolVar(&order.ReplaceHotfix, "replace-hotfix", false, "go ahead, although the next commit replaces a build that was shipped by hand")
+	c.Flags().BoolVar(&order.ShipAgain, "ship-again", false, "go ahead, although nothing has been merged, held or reverted since a rollback")
+	c.Flags().BoolVar(&order.All, "all", false, "go ahead, although several operators have frozen it")
+	return a.onService(c)
 }
 
 func (a *app) deleteCommand() *cobra.Command {

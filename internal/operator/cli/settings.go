@@ -58,6 +58,11 @@ func (a *app) awaitSettings(ctx context.Context, name string, revision uint32) (
 			over[r.Id] = over[r.Id] || !waiting && due && now.PendingSettings.Revision == revision && r.Ending != nil
 			return over[r.Id] || named && !brings(r, revision)
 		})
+		if named && slices.Contains(now.GetPendingSettings().GetRetriedRevisions(), revision) {
+			rollouts = nil
+		} else if named { // A change that has failed with others is tried again, and its last try counts.
+			rollouts = rollouts[max(0, len(rollouts)-1):]
+		}
 		switch carrier := carrierOf(revision, rollouts, due); {
 		case ctx.Err() != nil || revision != 0 && connect.CodeOf(err) == connect.CodeUnavailable:
 		case revision == 0 && (err == nil || connect.CodeOf(err) == connect.CodeNotFound || connect.CodeOf(err) == connect.CodePermissionDenied):

@@ -51,7 +51,8 @@ const orders = {
           r.previous.settingsRevision !== r.release.settingsRevision && ', with the earlier settings and the newest secrets,', ' at once, with no waves.']
         : h('b', 'There is no earlier build, so the hosts will run nothing.'),
       r.stage && ' So does any other stage that has this release, or a later one.',
-      r.ending ? freezes : ' If the rollout succeeds first, it is withdrawn, and the service is frozen.'],
+      !r.ending && ' If the rollout succeeds first, it is withdrawn.',
+      ' A service with a source then stays frozen until someone thaws it. One that is shipped by hand is not frozen.'],
     ],
   },
   approve: {
@@ -69,7 +70,7 @@ const orders = {
   thaw: {
     label: 'Thaw', method: 'Thaw', request: ({service, frozenBecause}) => ({service, frozenBecause}),
     explain: () => ['Rollouts may start again, and commits that have been waiting will ship.',
-      'If a commit was rolled back, merge its fix or its revert first. Otherwise the next commit ships its fault again.'],
+      'If a commit was rolled back, merge its fix or its revert first. Otherwise the thaw is refused.'],
   },
   exclude: {
     label: 'Exclude', method: 'ChangeNode', role: 'ROLE_ADMIN', request: changeNode('ACTION_EXCLUDE'), outcome: ({host}) => host,
