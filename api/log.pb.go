@@ -2663,7 +2663,9 @@ type SettingsChange struct {
 	Rollout  string `protobuf:"bytes,8,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Sequence uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// It has failed together with other changes, and is to be tried without them.
-	Alone         bool `protobuf:"varint,10,opt,name=alone,proto3" json:"alone,omitempty"`
+	Alone bool `protobuf:"varint,10,opt,name=alone,proto3" json:"alone,omitempty"`
+	// The revisions of waiting files that this one has replaced, and whose changes it has all.
+	Contains      []uint32 `protobuf:"varint,590,rep,packed,name=contains,proto3" json:"contains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2766,6 +2768,13 @@ func (x *SettingsChange) GetAlone() bool {
 		return x.Alone
 	}
 	return false
+}
+
+func (x *SettingsChange) GetContains() []uint32 {
+	if x != nil {
+		return x.Contains
+	}
+	return nil
 }
 
 // The whole replicated state, as a backup stores it.
@@ -5322,7 +5331,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\x12%\n" +
 	"\ffailed_build\x18\a \x01(\tB\x02\x18\x01R\vfailedBuild\x12\x1a\n" +
 	"\bborrowed\x18\b \x01(\bR\bborrowed\x12\x14\n" +
-	"\x05stage\x18\t \x01(\rR\x05stage\"\xa0\x03\n" +
+	"\x05stage\x18\t \x01(\rR\x05stage\"\xbd\x03\n" +
 	"\x0eSettingsChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12'\n" +
@@ -5334,7 +5343,8 @@ const file_log_proto_rawDesc = "" +
 	"\arollout\x18\b \x01(\tR\arollout\x12\x1a\n" +
 	"\bsequence\x18\t \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05alone\x18\n" +
-	" \x01(\bR\x05alone\"A\n" +
+	" \x01(\bR\x05alone\x12\x1b\n" +
+	"\bcontains\x18\xce\x04 \x03(\rR\bcontains\"A\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
