@@ -140,7 +140,7 @@ func Open(dir string, o Options) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Cache{dir: dir, disk: disk{o.BeforeStep, syscall.Statfs}, options: o, copies: map[string]*Copy{}}
+	d := &Cache{dir: dir, disk: disk{before: o.BeforeStep, statfs: syscall.Statfs}, options: o, copies: map[string]*Copy{}}
 	d.workers = runtime.GOMAXPROCS(0)
 	if !o.Seed {
 		d.workers = min(d.workers, maxHostWorkers)
@@ -149,7 +149,7 @@ func Open(dir string, o Options) (*Cache, error) {
 	d.closing, d.stop = context.WithCancel(context.Background())
 	mode := os.FileMode(0o755) // Whatever the umask, a program's own user must be able to reach its files.
 	if o.Private {
-		mode = 0o700
+		mode, d.disk.private = 0o700, dir
 	}
 	makeDir := atomicfile.EnsureDir
 	if o.KeepMode {

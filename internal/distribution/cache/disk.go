@@ -7,8 +7,10 @@ import (
 	"io/fs"
 	"os"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 	"golang.org/x/sys/unix"
 )
 
@@ -33,6 +35,8 @@ const (
 type disk struct {
 	before func(Step, string) error
 	statfs func(string, *syscall.Statfs_t) error
+	// private is the cache's folder, if that is closed to other users. It must be so again after it has been removed.
+	private string
 }
 
 func (d disk) step(step Step, path string, do func() error) (err error) {
@@ -187,6 +191,11 @@ func (d disk) create(path string, size int64, mode fs.FileMode) error {
 
 func (d disk) mkdir(path string) error {
 	return d.step(StepCreate, path, func() error {
+		if d.private != "" && strings.HasPrefix(path, d.private+"/") {
+			if err := atomicfile.MkdirAll(d.private, 0o700); err != nil {
+				return err
+			}
+		}
 		if err := os.MkdirAll(path, 0o755); err != nil {
 			return err
 		}

@@ -129,3 +129,15 @@ func TestTheStableReleaseIsRestartedWhileTheCandidatesFolderIsRefused(t *testing
 	check(syscall.Kill(r.programPID(), syscall.SIGKILL))
 	supervisortest.Eventually(t, "the stable build is started again", func() bool { return r.starts("v1") == 2 })
 }
+
+func TestASecretIsSavedAgainAfterTheFolderWasEmptied(t *testing.T) {
+	s := newSecretStore(t.Context(), nil, t.TempDir(), func() {})
+	svc := s.service("app")
+	svc.unsaved["id"] = []byte("sealed")
+	check(s.saveAll(svc))
+	check(os.RemoveAll(s.root))
+	check(s.saveAll(svc))
+	if saved, _ := os.ReadFile(s.path("app", "id")); string(saved) != "sealed" {
+		t.Errorf("the file has %q", saved)
+	}
+}

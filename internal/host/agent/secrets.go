@@ -55,6 +55,8 @@ type serviceSecrets struct {
 	wants  reconcile.SecretWants
 	// unsaved holds the ciphertexts that have not been written yet, by id. It has nil for a file that is to be removed.
 	unsaved map[string][]byte
+	// saved holds those that have, in case the folder is emptied.
+	saved map[string][]byte
 	// saving is held while the files are being changed. The store's lock is not needed for it.
 	saving  wait.Mutex
 	trouble error // why the last request failed
@@ -75,7 +77,10 @@ func (s *secretStore) service(name string) *serviceSecrets {
 	if svc := s.services[name]; svc != nil {
 		return svc
 	}
-	svc := &serviceSecrets{name: name, values: map[string][]byte{}, unsaved: map[string][]byte{}, saving: wait.NewMutex(), trouble: errNotFetched}
+	svc := &serviceSecrets{
+		name: name, values: map[string][]byte{}, unsaved: map[string][]byte{}, saved: map[string][]byte{},
+		saving: wait.NewMutex(), trouble: errNotFetched,
+	}
 	s.services[name] = svc
 	if s.root == "" {
 		return svc
@@ -85,7 +90,7 @@ func (s *secretStore) service(name string) *serviceSecrets {
 	for _, file := range files {
 		encrypted, _ := os.ReadFile(s.path(name, file.Name()))
 		if value, err := s.id.OpenSecret(name, file.Name(), encrypted); err == nil {
-			svc.values[file.Name()] = value
+			svc.values[file.Name()], svc.saved[file.Name()] = value, encrypted
 		}
 	}
 	return svc
@@ -122,6 +127,9 @@ func (s *secretStore) variables(service string, refs map[string]*api.SecretRef) 
 	for _, name := range slices.Sorted(maps.Keys(refs)) {
 		value := s.service(service).values[refs[name].Id]
 		variables = append(variables, &api.SecretVariable{Name: name, Value: value, AsFile: refs[name].AsFile})
+	}
+	if len(refs) > 0 {
+		wait.Nudge(s.service(service).wake) // Every program is started again after the folder has been emptied.
 	}
 	return variables
 }
@@ -222,6 +230,7 @@ func (s *secretStore) save(svc *serviceSecrets) error {
 }
 
 func (s *secretStore) saveAll(svc *serviceSecrets) (failures error) {
+	s.noticeLostFiles(svc)
 	s.mu.Lock()
 	changes := maps.Clone(svc.unsaved)
 	s.mu.Unlock()
@@ -231,10 +240,29 @@ func (s *secretStore) saveAll(svc *serviceSecrets) (failures error) {
 		s.mu.Lock()
 		if err == nil && bytes.Equal(svc.unsaved[id], encrypted) {
 			delete(svc.unsaved, id)
+			if svc.saved[id] = encrypted; encrypted == nil {
+				delete(svc.saved, id)
+			}
 		}
 		s.mu.Unlock()
 	}
 	return failures
+}
+
+// noticeLostFiles has the secrets written again whose files have gone.
+func (s *secretStore) noticeLostFiles(svc *serviceSecrets) {
+	s.mu.Lock()
+	saved := maps.Clone(svc.saved)
+	s.mu.Unlock()
+	for id, encrypted := range saved {
+		if _, err := os.Stat(s.path(svc.name, id)); s.root != "" && os.IsNotExist(err) {
+			s.mu.Lock()
+			if _, changed := svc.unsaved[id]; !changed {
+				svc.unsaved[id] = encrypted
+			}
+			s.mu.Unlock()
+		}
+	}
 }
 
 func (s *secretStore) saveOne(service, id string, encrypted []byte) error {

@@ -22,6 +22,7 @@ import (
 	"github.com/cilium/ebpf"
 	"golang.org/x/sys/unix"
 
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 	"github.com/fleetwave/fleetwave/internal/support/filelock"
 )
 
@@ -44,22 +45,37 @@ type Table struct {
 // Open returns the table that belongs to a folder. The kernel keeps it while any process or filter uses it. After that, as after
 // a reboot, it is made again with the lasting claims, so that they hold before any program starts.
 func Open(dir string) (*Table, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	lock, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	defer lock.Close()
-	if err := filelock.Lock(lock); err != nil {
-		return nil, err
-	}
 	t := &Table{dir: dir}
-	if t.ports = t.findMap(); t.ports == nil {
-		return t, t.makeMap()
+	if err := t.Reopen(); err != nil {
+		return nil, err
 	}
 	return t, nil
+}
+
+// Reopen keeps a table shared after its folder has been emptied. The first to call it records its own map there again.
+func (t *Table) Reopen() error {
+	if err := atomicfile.MkdirAll(t.dir, 0o700); err != nil {
+		return err
+	}
+	lock, err := os.Open(t.dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if t.ports == nil || !HasBeenUsed(t.dir) { // Otherwise nothing is written, so nobody who is frozen need be waited for.
+		if err := filelock.Lock(lock); err != nil {
+			return err
+		}
+	}
+	switch recorded := t.findMap(); {
+	case recorded != nil:
+		t.ports.Close()
+		t.ports = recorded
+		return nil
+	case t.ports != nil:
+		return t.recordMap()
+	}
+	return t.makeMap()
 }
 
 // HasBeenUsed reports whether a table has ever been made in a folder.
@@ -99,15 +115,22 @@ func (t *Table) makeMap() (err error) {
 			err = errors.Join(err, t.enter(owner, t.lasting(owner), nil))
 		}
 	}
-	info, infoErr := t.ports.Info()
-	if err = errors.Join(err, infoErr); err == nil {
-		id, _ := info.ID()
-		err = os.WriteFile(filepath.Join(t.dir, mapRecord), fmt.Appendln(nil, id, name), 0o600)
+	if err == nil {
+		err = t.recordMap()
 	}
 	if err != nil {
 		t.Close()
 	}
 	return err
+}
+
+func (t *Table) recordMap() error {
+	info, err := t.ports.Info()
+	if err != nil {
+		return err
+	}
+	id, _ := info.ID()
+	return os.WriteFile(filepath.Join(t.dir, mapRecord), fmt.Appendln(nil, id, info.Name), 0o600)
 }
 
 // Close leaves the claims as they are.

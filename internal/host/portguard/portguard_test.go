@@ -1,6 +1,7 @@
 package portguard
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -49,4 +50,16 @@ func TestClaimsAreSharedAndLastingOnesOutliveAReboot(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectClaimed(t, open(t, dir), 1)
+}
+
+func TestATableStaysSharedAfterItsFolderWasRemoved(t *testing.T) {
+	dir := t.TempDir()
+	first, second := open(t, dir), open(t, dir)
+	if err := errors.Join(first.Claim("a", nil, []int{1}), os.RemoveAll(dir), second.Reopen(), first.Reopen()); err != nil {
+		t.Fatal(err)
+	}
+	if err := open(t, dir).Claim("b", nil, []int{2}); err != nil {
+		t.Fatal(err)
+	}
+	expectClaimed(t, first, 1, 2)
 }

@@ -369,7 +369,6 @@ func (s *supervisor) checkFolder() {
 	}
 	if s.folder = now; now != 0 {
 		s.log.reopen.Store(true)
-		go s.claims.reopen()
 		go s.offerIn(s.dir)
 	}
 }

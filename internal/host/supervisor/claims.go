@@ -43,6 +43,8 @@ func (c *claims) claimFixed(p *program, others []*program) (err error) {
 		if c.table, err = portguard.Open(dir); err != nil {
 			return err
 		}
+	} else if c.table != nil {
+		err = c.table.Reopen()
 	}
 	c.service, c.fixed = p.order.GetEnv()["FLEETWAVE_SERVICE"], p.fixedPorts()
 	for _, other := range others {
@@ -50,17 +52,7 @@ func (c *claims) claimFixed(p *program, others []*program) (err error) {
 	}
 	slices.Sort(c.fixed)
 	c.fixed = slices.Compact(c.fixed)
-	return c.publish()
-}
-
-// reopen is for a table that has been deleted. The next start opens the new one.
-func (c *claims) reopen() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.table != nil {
-		c.table.Close()
-		c.table = nil
-	}
+	return errors.Join(err, c.publish())
 }
 
 func (c *claims) add(port int) { c.change(func() { c.drawn = append(c.drawn, port) }) }
