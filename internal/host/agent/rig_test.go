@@ -261,6 +261,7 @@ func (r *rig) starts(name string) int {
 // A fakeRelay answers reports, and asks too if it has a way to.
 type fakeRelay struct {
 	server *wire.Server
+	id     *identity.Identity
 	node   *api.Node
 
 	mu         sync.Mutex
@@ -280,7 +281,7 @@ func newFakeRelay(t *testing.T, f *identitytest.Fleet, name, region string) *fak
 	id := f.Identity(&api.Node{Name: name, Role: api.Role_ROLE_RELAY, Region: region})
 	server := must(wire.Listen("127.0.0.1:0", id))
 	t.Cleanup(func() { server.Close() })
-	relay := &fakeRelay{server: server, node: identitytest.At(id, server.Addr().String()), answer: grantBy(f)}
+	relay := &fakeRelay{server: server, id: id, node: identitytest.At(id, server.Addr().String()), answer: grantBy(f)}
 	hosts := server.Stream(wire.HostLink, api.Role_ROLE_HOST)
 	go func() {
 		for conn, err := hosts.AcceptConn(); err == nil; conn, err = hosts.AcceptConn() {

@@ -12,6 +12,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/failover"
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -46,9 +47,24 @@ func Withdrawn(ctx context.Context, id *identity.Identity, confirmed []launcher.
 			cancel()
 		}
 	}
+	var renewing sync.WaitGroup
+	renewing.Go(func() { renewOnceSuperseded(ctx, id) })
 	askRelays(ctx, id, heard)
+	cancel()
+	renewing.Wait() // The agent must not read the credentials while they are being written.
 	slices.Sort(sums)
 	return slices.Compact(sums)
+}
+
+// renewOnceSuperseded renews the host's certificate if a handshake shows that the fleet has newer keys. Relays may no longer take the old one.
+func renewOnceSuperseded(ctx context.Context, id *identity.Identity) {
+	for wait.Sleep(ctx, nextRelayAfter) {
+		if id.Superseded() {
+			controllers := client.New(id)
+			_ = controllers.RenewNow(ctx, "") // It is tried again.
+			controllers.Close()
+		}
+	}
 }
 
 // askRelays asks one relay after another for the agent's goal and a permit, until the context ends. Calls of heard may overlap.
