@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/witness"
 )
 
@@ -260,6 +261,16 @@ func (e evidence) newest() (newest *api.Standing, term uint64) {
 	return newest, term
 }
 
+// hasLeaderAt reports whether some controller that has a leader has reached a position, and has this one as a member.
+func (e evidence) hasLeaderAt(p position) bool {
+	for _, s := range e.controllers {
+		if s.Led && !lastOf(s).below(p) && slices.Contains(slices.Concat(s.Voters, s.Learners), e.self) {
+			return true
+		}
+	}
+	return false
+}
+
 func (e evidence) highestMark() (highest *api.Mark) {
 	for _, name := range slices.Sorted(maps.Keys(e.stores)) {
 		if m := e.stores[name].Mark; markOf(highest).below(markOf(m)) {
@@ -273,10 +284,10 @@ func (e evidence) absent(controllers []string) []string {
 	return slices.DeleteFunc(controllers, func(name string) bool { return e.controllers[name] != nil })
 }
 
-// names returns, in order, those of the member list's servers that have a role.
+// names returns, in order, those of the member list's servers that have a role. A store that has been revoked is no witness.
 func names(memberList *api.MemberList, role api.Role) (names []string) {
 	for _, server := range memberList.GetServers() {
-		if server.Role == role {
+		if server.Role == role && (role != api.Role_ROLE_STORE || !fleet.ListRevokes(memberList, server)) {
 			names = append(names, server.Name)
 		}
 	}

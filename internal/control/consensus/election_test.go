@@ -7,6 +7,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/transport/guardcall"
 )
 
 func TestAControllerThatMissedAReplacementVotesForTheNewMember(t *testing.T) {
@@ -44,5 +45,24 @@ func TestALeaderThatDiesInARemovalIsReplaced(t *testing.T) {
 		w.split(a)
 		w.powerCut(a)
 		w.mustMakeDurable("W")
+	})
+}
+
+func TestARebootedControllerThatCannotBeCalledForcesOneElectionOnly(t *testing.T) {
+	t.Parallel()
+	simulate(t, 5, 1, standard, func(t *testing.T, w *world) {
+		a, b, c, dead, closed := w.cast()
+		w.powerCut(dead, closed)
+		w.mustMakeDurable("W")
+		l := closed.boot()
+		l.serve = func(c guardcall.Conn, _ string) { c.Close() }
+		w.mu.Lock()
+		closed.life = l
+		w.mu.Unlock()
+		time.Sleep(ample)
+		term := w.mustTerm()
+		if time.Sleep(ample); w.mustTerm() != term {
+			t.Errorf("%s, %s and %s keep holding elections:%s", a.name, b.name, c.name, w.statuses())
+		}
 	})
 }

@@ -168,7 +168,7 @@ func (n *Node) run() {
 		}
 		n.log.Info("vouched for", "by", v.by, "term", v.term, "catch_up_to", v.catchUpTo.String(), "has", n.disk.last().String())
 		var lost *logConflict
-		for err = n.replicate(v); errors.As(err, &lost); err = n.replicate(v) {
+		for err = n.replicateWhileLed(v); errors.As(err, &lost); err = n.replicateWhileLed(v) {
 			n.log.Warn("the leader lacks an entry that was applied here, so the state is being rebuilt", "index", lost.index)
 			if lost.startOver {
 				if last := n.disk.last(); v.catchUpTo.below(last) {
@@ -186,6 +186,17 @@ func (n *Node) run() {
 		if n.ctx.Err() == nil {
 			n.setWaiting(err.Error())
 			wait.Sleep(n.ctx, retryEvery)
+		}
+	}
+}
+
+// replicateWhileLed is replicate, but goes on waiting to catch up for as long as its peers have a leader, who may be unable to call this
+// controller. To be vouched for again would fence them, and so force an election each time.
+func (n *Node) replicateWhileLed(v bootDecision) error {
+	for {
+		err := n.replicate(v)
+		if !errors.Is(err, errNoCatchUp) || !n.probe(n.ctx, nil, api.Role_ROLE_CONTROLLER).hasLeaderAt(v.catchUpTo) {
+			return err
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/transport/witness"
 )
 
 func TestALeadersOverruleEndsWithItsOutage(t *testing.T) {
@@ -93,4 +94,18 @@ func TestARebootJustAfterARestoreDoesNotHideIt(t *testing.T) {
 			t.Error("a later reboot counts as a restore")
 		}
 	})
+}
+
+func TestARevokedStoreIsNoWitness(t *testing.T) {
+	sound, stolen := serverNamed("sound", api.Role_ROLE_STORE), serverNamed("stolen", api.Role_ROLE_STORE)
+	stolen.PublicKey = []byte("stolen")
+	v := decideBoot(evidence{
+		self:        "c",
+		memberList:  &api.MemberList{Version: 1, Servers: []*api.Node{sound, stolen}, RevokedKeys: [][]byte{stolen.PublicKey}},
+		controllers: map[string]*api.Standing{"c": {Term: 2, LastTerm: 2, LastIndex: 9, Voters: []string{"c"}}},
+		stores:      map[string]witness.Testimony{"sound": {Mark: &api.Mark{Term: 2, Index: 9, Witnesses: []string{"sound"}}}},
+	})
+	if v.by != byWitnesses || v.whyWait != "" {
+		t.Errorf("it waits because %s", v.whyWait)
+	}
 }

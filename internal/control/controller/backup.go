@@ -32,8 +32,23 @@ func (c *controller) fromBackup(backup []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkNotRemoved(c.Identity.Node(), backup); err != nil {
+		return nil, err
+	}
 	mark, _ := proto.Marshal(&api.Snapshot{FromBackup: true}) // Encoded messages are merged by joining them.
 	return statelog.FromBackup(append(backup, mark...))
+}
+
+// checkNotRemoved refuses a backup that revokes the controller which is to restore it. No relay or store would connect to that.
+func checkNotRemoved(controller *api.Node, backup []byte) error {
+	snapshot := new(api.Snapshot)
+	if err := proto.Unmarshal(backup, snapshot); err != nil {
+		return err
+	}
+	if fleet.ListRevokes(snapshot.MemberList, controller) {
+		return fmt.Errorf("%s was removed from the fleet before it was taken: restore with the identity folder of a later controller", controller.Name)
+	}
+	return nil
 }
 
 func (c *controller) encryptAddresses(snapshot []byte) ([]byte, error) {

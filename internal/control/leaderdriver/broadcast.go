@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -38,8 +39,8 @@ type broadcast struct {
 	// A rotation gives every other goal a new epoch.
 	deletions     map[string]*api.Goal
 	oldestTrusted uint32
-	// serial is that of the replicated state when the catalogue was last compared with it.
-	serial uint64
+	// These are the replicated state's serials at the last step, and when the catalogue was last compared with it.
+	serial, catalogueSerial uint64
 	// absentAt is when the absent hosts were last looked up, on the fleet's clock.
 	absentAt time.Duration
 }
@@ -117,8 +118,11 @@ func (t *Term) updateBroadcast(goals []*api.Goal) {
 	}
 
 	if serial := t.state.Serial(); serial != b.serial {
-		// The version rises even if the catalogue is the same, since relays may have new hosts to hear of.
 		b.serial = serial
+		b.nextVersion() // Relays may have new hosts to hear of.
+	}
+	if b.catalogueSerial != b.serial && !t.deletionMayBeLost() {
+		b.catalogueSerial = b.serial
 		version, catalogue := b.nextVersion(), t.state.Catalogue()
 		catalogue.Hosts = t.hostsOfServices()
 		if b.catalogue.value == nil || !sameCatalogue(catalogue, b.catalogue.value) {
@@ -136,6 +140,12 @@ func (t *Term) updateBroadcast(goals []*api.Goal) {
 			b.absent = item[[]byte]{encoded, b.nextVersion()}
 		}
 	}
+}
+
+// deletionMayBeLost reports whether a service's deletion is not durable yet. Stores remove the builds that the catalogue no longer has.
+func (t *Term) deletionMayBeLost() bool {
+	durable := max(t.durable, t.state.DurableIndex())
+	return slices.ContainsFunc(t.state.Services(), func(svc *state.Service) bool { return svc.Deleted && svc.ChangedIndex > durable })
 }
 
 // updateDismissal signs a new dismissal if the service's members have changed, or the fleet's keys may have.

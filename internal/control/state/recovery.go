@@ -113,13 +113,14 @@ func (s *State) BeganAfter(server *api.Node, list *api.MemberList) bool {
 	return s.ForeignList(list) || s.Foreign(server) && slices.ContainsFunc(list.GetServers(), isIt)
 }
 
-// countRetiredStores counts the stores that have left the member list since an earlier one. Marks from before then no longer vouch for a log.
+// countRetiredStores counts the stores that have been retired or revoked since an earlier member list.
+// Marks from before then no longer vouch for a log.
 func (s *State) countRetiredStores(earlier *api.MemberList) {
 	if earlier == s.data.MemberList {
 		return
 	}
 	for _, n := range earlier.GetServers() {
-		if n.Role == api.Role_ROLE_STORE && s.byName[n.Name].GetRetired() {
+		if n.Role == api.Role_ROLE_STORE && !fleet.ListRevokes(earlier, n) && (s.byName[n.Name].GetRetired() || s.Revoked(n.PublicKey)) {
 			s.reissueMemberList(func(r *api.MemberList) { r.StoreRetirements++ })
 		}
 	}

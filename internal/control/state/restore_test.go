@@ -25,7 +25,9 @@ func TestTheMemberListCountsRetiredStores(t *testing.T) {
 	l := New(t, 1, nil)
 	l.Must(change("h1", api.ChangeNodeRequest_ACTION_RETIRE))
 	l.Must(change("store-b", api.ChangeNodeRequest_ACTION_RETIRE))
-	if n := l.MemberList().StoreRetirements; n != 1 {
+	l.Must(change("store-a", api.ChangeNodeRequest_ACTION_REVOKE))
+	l.Must(&api.Command{Kind: &api.Command_RevokeTokens{}})
+	if n := l.MemberList().StoreRetirements; n != 2 {
 		t.Errorf("it counts %d", n)
 	}
 }
