@@ -342,18 +342,22 @@ func (a attempt) makeOutputInSlot(ctx context.Context) (output *artifact.Source,
 	if err := a.runBuildCommand(ctx); err != nil {
 		return nil, err
 	}
+	if err := placeholders.check(); err != nil {
+		return nil, err
+	}
+	check := func(built *artifact.Source) error {
+		// The output may itself have placeholders, which hashing has opened.
+		if err := cmp.Or(placeholders.check(), placeholders.checkCopies(built)); err != nil {
+			return err
+		}
+		return a.runVerifyCommand(ctx, built)
+	}
 	if buildsImages(a.service) {
-		output, err = a.tree.unpackImage(ctx, a.service)
+		output, err = a.tree.unpackImage(ctx, a.service, check)
 	} else {
-		output, err = a.tree.cut(src.Output)
+		output, err = a.tree.cut(src.Output, check)
 	}
-	if err = cmp.Or(placeholders.check(), err); err != nil {
-		return nil, err
-	}
-	if err := placeholders.checkCopies(output); err != nil {
-		return nil, err
-	}
-	if err := a.runVerifyCommand(ctx); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	for _, warning := range output.Warnings() {
@@ -426,12 +430,15 @@ func (a attempt) runBuildCommand(ctx context.Context) error {
 
 // runVerifyCommand runs source.verify, after the output has been hashed. Later damage is caught by the hashes, but only
 // the build itself can tell whether the bytes were right before that. The first failure is blamed on this builder's disk.
-func (a attempt) runVerifyCommand(ctx context.Context) error {
+func (a attempt) runVerifyCommand(ctx context.Context, built *artifact.Source) error {
 	if a.service.Source.VerifyCommand == "" {
 		return nil
 	}
 	output, _, diskFull, err := a.shell(ctx, a.service.Source.VerifyCommand, script.Verify)
 	if err == nil {
+		if file := built.ChangedFile(); file != "" {
+			return badCommit("source.verify has changed %s in the output: have it work on a copy", file)
+		}
 		return nil
 	}
 	if _, exited := errors.AsType[*sandbox.ExitError](err); ctx.Err() != nil || !exited {

@@ -536,7 +536,7 @@ func TestNoLinkThatIsMadeLaterLeadsOutOfTheCheckout(t *testing.T) {
 	out := filepath.Join(tree.dir, "out")
 	os.WriteFile(key, []byte("secret"), 0o600)
 	os.WriteFile(out, []byte("secret"), 0o644)
-	source, err := tree.cut("out")
+	source, err := tree.cut("out", anyOutput)
 	if err = errors.Join(err, os.Remove(out), os.Symlink(key, out)); err != nil {
 		t.Fatal(err)
 	}

@@ -34,3 +34,35 @@ func TestAHeldChangeIsRecognisedInASquash(t *testing.T) {
 		}
 	}
 }
+
+func TestPartOfAHeldMergeCanBeRevertedAndLandedAgain(t *testing.T) {
+	w := newRevertWorld(t)
+	before := w.change("b.txt", "before")
+	w.git("checkout", "-b", "topic")
+	w.commitAs("Ann", "feature", "c.txt")
+	feature := w.git("rev-parse", "HEAD")
+	w.commitAs("Ann", "rest", "d.txt")
+	w.git("checkout", "main")
+	merge := &api.Change{Before: before, Commit: w.mergeAs("Bot", "topic")}
+	w.git("revert", "--no-edit", feature)
+	again := w.change("c.txt", w.git("show", feature+":c.txt"))
+
+	m := w.mirror(w.builder(Config{}))
+	tree, err := m.without(t.Context(), w.service.Source, again, []*api.Change{merge})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if lacks, _ := m.changedFiles(t.Context(), nil, again, tree); len(lacks) != 1 || lacks[0] != "d.txt" {
+		t.Errorf("the tree lacks %v", lacks)
+	}
+}
+
+func TestTheFirstKnownCommitCanBeLeftOut(t *testing.T) {
+	w := newRevertWorld(t)
+	held, later := w.change("b.txt", "held"), w.change("c.txt", "later")
+	m := w.mirror(w.builder(Config{}))
+	tree, err := m.without(t.Context(), w.service.Source, later, []*api.Change{{Commit: held}})
+	if lacks, _ := m.changedFiles(t.Context(), nil, later, tree); err != nil || len(lacks) != 1 || lacks[0] != "b.txt" {
+		t.Errorf("the tree lacks %v (%v)", lacks, err)
+	}
+}

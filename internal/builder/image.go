@@ -27,7 +27,7 @@ func (c checkout) filesToShip(service *api.Service) (folder, path string) {
 }
 
 // unpackImage makes a build of the OCI layout or the archive that the build command has left.
-func (c checkout) unpackImage(ctx context.Context, service *api.Service) (*artifact.Source, error) {
+func (c checkout) unpackImage(ctx context.Context, service *api.Service, check func(*artifact.Source) error) (*artifact.Source, error) {
 	folder, path := c.filesToShip(service)
 	build, output := filepath.Join(folder, path), service.Source.Output
 	if err := errors.Join(os.RemoveAll(folder), os.MkdirAll(build, 0o700)); err != nil {
@@ -40,5 +40,5 @@ func (c checkout) unpackImage(ctx context.Context, service *api.Service) (*artif
 	} else if err != nil {
 		return nil, err
 	}
-	return checkout{dir: folder}.cut(path)
+	return checkout{dir: folder}.cut(path, check)
 }

@@ -185,7 +185,7 @@ func TestAnOutputThatIsSwappedForAPipeDoesNotHoldTheBuilder(t *testing.T) {
 	tree := checkout{dir: t.TempDir()}
 	out := filepath.Join(tree.dir, "out")
 	os.WriteFile(out, []byte("sound"), 0o644)
-	source, err := tree.cut("out")
+	source, err := tree.cut("out", anyOutput)
 	if err = errors.Join(err, os.Remove(out), syscall.Mkfifo(out, 0o644)); err != nil {
 		t.Fatal(err)
 	}

@@ -16,11 +16,15 @@ import (
 // maxEvidenceBytes has room for what a trial says of its rounds.
 const maxEvidenceBytes = 1000
 
+// shortestWholeID is the length of an id under SHA-1.
+const shortestWholeID = 40
+
 var (
 	// revertLine is the line with which git says what a commit reverts. For a merge, git goes on after a comma.
-	revertLine = regexp.MustCompile(`(?m)^This reverts commit ([0-9a-f]{40,64})\b`)
+	// `git revert --reference` abbreviates the id, and `git merge --squash` indents the messages that it quotes.
+	revertLine = regexp.MustCompile(`(?m)^(?: {4})*This reverts commit ([0-9a-f]{7,64})\b`)
 	// dependsOnLine is the trailer with which an author names commits that a change needs, and commitID matches one of those.
-	dependsOnLine = regexp.MustCompile(`(?mi)^Depends-On:(.*)$`)
+	dependsOnLine = regexp.MustCompile(`(?mi)^[ \t*-]*Depends-On[ \t]*:(.*(?:\n[ \t]+[0-9a-f]{7,64}\b.*)*)`)
 	commitID      = regexp.MustCompile(`\b[0-9a-f]{7,64}\b`)
 	// ownTrailers end the message of a revert that Fleetwave made.
 	ownTrailers = regexp.MustCompile(`(?m)^Fleetwave-Service: (\S+)\nFleetwave-Culprit: `)
@@ -28,12 +32,29 @@ var (
 	coauthorLine = regexp.MustCompile(`(?mi)^(?:Co-authored-by|Author): *(.+?) *<`)
 )
 
-// revertedIn returns the commits that a commit message says are reverted.
+// revertedIn returns the ids, whole or abbreviated, of the commits that a commit message says are reverted.
 func revertedIn(message string) (ids []string) {
 	for _, match := range revertLine.FindAllStringSubmatch(message, -1) {
 		ids = append(ids, match[1])
 	}
 	return ids
+}
+
+// reverts returns the whole ids of the commits that a commit says it reverts.
+func (m *mirror) reverts(ctx context.Context, c commit) (ids []string, err error) {
+	for _, named := range revertedIn(c.message) {
+		if len(named) >= shortestWholeID {
+			ids = append(ids, named)
+			continue
+		}
+		// An abbreviation may have become ambiguous. checkReverts tells which commit was meant.
+		objects, err := m.git(ctx, "rev-parse", "--disambiguate="+named)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, slices.DeleteFunc(strings.Fields(objects), func(id string) bool { return !m.has(ctx, id) })...)
+	}
+	return ids, nil
 }
 
 // dependedOnIn returns the ids, whole or abbreviated, that a commit message's Depends-On trailers give.

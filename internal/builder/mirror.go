@@ -286,7 +286,8 @@ type branchChange struct {
 type commit struct {
 	*api.Commit
 	parents []string
-	body    string // the message after the subject
+	body    string // the message after its first paragraph
+	message string
 }
 
 func (c commit) firstParent() string {
@@ -383,7 +384,7 @@ func (m *mirror) ask(ctx context.Context, args ...string) (bool, error) {
 // log lists commits, parents before their children.
 func (m *mirror) log(ctx context.Context, revisions ...string) ([]commit, error) {
 	out, err := m.git(ctx, slices.Concat(
-		[]string{"log", "-z", "--topo-order", "--reverse", "--no-show-signature", "--format=%H %P%n%an%n%s%n%b"},
+		[]string{"log", "-z", "--topo-order", "--reverse", "--no-show-signature", "--format=%H %P%n%an%n%s%n%B"},
 		revisions, []string{"--"})...)
 	if err != nil {
 		return nil, err
@@ -397,7 +398,8 @@ func (m *mirror) log(ctx context.Context, revisions ...string) ([]commit, error)
 		}
 		// Git does not promise valid UTF-8, and protobuf demands it.
 		author, subject := fleet.Clip(fields[1], maxTextBytes), fleet.Clip(fields[2], maxTextBytes)
-		commits = append(commits, commit{&api.Commit{Id: ids[0], Author: author, Subject: subject}, ids[1:], fields[3]})
+		_, body, _ := strings.Cut(fields[3], "\n\n")
+		commits = append(commits, commit{&api.Commit{Id: ids[0], Author: author, Subject: subject}, ids[1:], body, fields[3]})
 	}
 	return commits, nil
 }
@@ -413,12 +415,22 @@ func (m *mirror) merged(ctx context.Context, c commit, before string) ([]commit,
 // describe fills in what the controllers need to know about a commit that follows another on the branch.
 func (m *mirror) describe(ctx context.Context, c commit, before string) error {
 	merged, err := m.merged(ctx, c, before)
+	if err != nil {
+		return err
+	}
 	// A merge also reverts whatever the commits that it brings in do, unless a later one of them takes that back.
-	c.Reverts, c.DependsOn = revertedIn(c.body), dependedOnIn(c.body)
+	if c.Reverts, err = m.reverts(ctx, c); err != nil {
+		return err
+	}
+	c.DependsOn = dependedOnIn(c.message)
 	for _, one := range slices.Backward(merged) {
-		c.DependsOn = append(c.DependsOn, dependedOnIn(one.body)...)
+		c.DependsOn = append(c.DependsOn, dependedOnIn(one.message)...)
 		if !slices.Contains(c.Reverts, one.Id) {
-			c.Reverts = append(c.Reverts, revertedIn(one.body)...)
+			reverted, err := m.reverts(ctx, one)
+			if err != nil {
+				return err
+			}
+			c.Reverts = append(c.Reverts, reverted...)
 		}
 		if len(c.Merged) < maxMerged {
 			c.Merged = append(c.Merged, one.Id)
@@ -427,7 +439,7 @@ func (m *mirror) describe(ctx context.Context, c commit, before string) error {
 			c.MergedCommits = append(c.MergedCommits, one.Commit)
 		}
 	}
-	return err
+	return nil
 }
 
 // changedFiles lists the files in which two commits or trees differ. If there are paths, it lists only those that they cover.

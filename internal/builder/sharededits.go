@@ -105,7 +105,11 @@ func (m *mirror) losesEdit(ctx context.Context, branch, into string, change *api
 // undo takes a change out of a tree, which is that of a commit without some other changes. It is a conflict if that would take an
 // edit from a branch that stays.
 func (m *mirror) undo(ctx context.Context, tree, id string, change *api.Change, gone ...*api.Change) (string, error) {
-	undone, err := m.applyChange(ctx, tree, change.Commit, change.Before)
+	left, err := m.lessRevertedParts(ctx, id, change, gone)
+	if err != nil {
+		return "", err
+	}
+	undone, err := m.applyChange(ctx, tree, left, change.Before)
 	if err != nil {
 		return "", err
 	}

@@ -97,7 +97,11 @@ func (m *mirror) mayUndoLiveRevert(ctx context.Context, src *api.Source, known *
 			return false, err
 		}
 		for _, c := range lost {
-			for _, reverted := range revertedIn(c.body) {
+			ids, err := m.reverts(ctx, c)
+			if err != nil {
+				return false, err
+			}
+			for _, reverted := range ids {
 				if !m.has(ctx, reverted) {
 					continue
 				}

@@ -188,6 +188,9 @@ func (m *mirror) without(ctx context.Context, src *api.Source, commit string, ch
 	var conflicts conflictsWith
 	var gone []*api.Change
 	for _, change := range slices.Backward(changes) {
+		if change.Before == "" { // The controllers know no earlier commit.
+			change = &api.Change{Commit: change.Commit, Before: change.Commit + "^"}
+		}
 		list = "  " + change.Commit + "\n" + list
 		contained, err := m.contains(ctx, commit, change.Commit)
 		undone := tree
@@ -215,6 +218,40 @@ func (m *mirror) without(ctx context.Context, src *api.Source, commit string, ch
 	message := fmt.Sprintf("Build %s without commits that are or may be bad\n\nThese are left out:\n%s", fleet.Short(commit), list)
 	account := m.account().with(fleetwaveAsAuthor...).with("GIT_AUTHOR_DATE="+date, "GIT_COMMITTER_DATE="+date)
 	return account.git(ctx, m.dir, "commit-tree", "-p", commit, "-m", message, tree+"^{tree}")
+}
+
+// lessRevertedParts returns a commit like a merge, but without those of its commits that have been reverted by the time of a later one.
+// To undo those a second time would take them from whoever has landed them again. Reverts among the changes that are gone do not count.
+func (m *mirror) lessRevertedParts(ctx context.Context, id string, merge *api.Change, gone []*api.Change) (string, error) {
+	parts, err := m.log(ctx, merge.Commit, "^"+merge.Before)
+	if err != nil || len(parts) < 2 {
+		return merge.Commit, err
+	}
+	claimed, err := m.log(ctx, "--no-merges", "--grep=This reverts commit", id, "^"+merge.Commit)
+	if err != nil {
+		return "", err
+	}
+	left := merge.Commit
+	for _, c := range claimed {
+		isPart := func(named string) bool {
+			return slices.ContainsFunc(parts, func(part commit) bool { return strings.HasPrefix(part.Id, named) })
+		}
+		if named := revertedIn(c.message); len(named) != 1 || !isPart(named[0]) {
+			continue
+		} else if stays, err := m.outside(ctx, c.Id, gone); err != nil {
+			return "", err
+		} else if !stays {
+			continue
+		}
+		tree, err := m.applyChange(ctx, left, c.firstParent(), c.Id)
+		if err != nil {
+			return "", err
+		}
+		if left, err = m.commitTree(ctx, tree, left, "-m", "left"); err != nil {
+			return "", err
+		}
+	}
+	return left, nil
 }
 
 // applyChange makes in a tree the change that leads from one commit to another, and returns the new tree.

@@ -158,8 +158,9 @@ func (c checkout) recreate(ctx context.Context, objectFormat string, withTags bo
 }
 
 // cut hashes the build's output. The builder can read files that the build cannot, such as its own keys, so it follows
-// no symlink out of the checkout, not even one that is created later.
-func (c checkout) cut(output string) (*artifact.Source, error) {
+// no symlink out of the checkout, not even one that is created later. Check is given the output as the build has left it, before
+// that is relocated.
+func (c checkout) cut(output string, check func(*artifact.Source) error) (*artifact.Source, error) {
 	root, err := filepath.EvalSymlinks(c.dir)
 	if err != nil {
 		return nil, err
@@ -175,6 +176,9 @@ func (c checkout) cut(output string) (*artifact.Source, error) {
 	}
 	source, err := artifact.CutInside(root, path)
 	if err == nil {
+		if err := check(source); err != nil {
+			return nil, err
+		}
 		var changed bool
 		if changed, err = relocate(root, path, source.Manifest.Files); changed {
 			source, err = artifact.CutInside(root, path)

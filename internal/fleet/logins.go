@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,6 +22,18 @@ func hideLogin(address string) string { return loginInURL.ReplaceAllString(addre
 
 // HasLogin reports whether an address has a user or a password.
 func HasLogin(address string) bool { return hideLogin(address) != address }
+
+// SameBranch reports whether two sources follow one branch, whatever their logins and however their addresses end.
+func SameBranch(a, b *api.Source) bool {
+	repository := func(src *api.Source) string {
+		address := strings.TrimRight(loginInURL.ReplaceAllString(src.GetRepository(), "$1"), "/")
+		if strings.Contains(address, ":") { // On a disk, x and x.git can be two repositories.
+			return strings.TrimSuffix(address, ".git")
+		}
+		return address
+	}
+	return repository(a) == repository(b) && a.GetBranch() == b.GetBranch()
+}
 
 // HostOfWebhook hides all of a webhook's address but its host. Most receivers take the path or the query as their password.
 // A short checksum takes their place, so that a change shows. An address that has been hidden already stays as it is.

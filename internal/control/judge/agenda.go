@@ -72,10 +72,10 @@ func (e *Entry) RoundJob() (Job, bool) {
 
 // agenda gives each entry its urgency, and returns the jobs in order. Among equals rounds go first, and then the newest tree.
 func (l Line) agenda() (jobs []Job) {
-	head, carried := l.Head(), false
+	head, carried, takenBack := l.Head(), false, l.withRevertedCommits()
 	for _, e := range slices.Backward(l) {
 		switch spare := carried || !e.Waits; {
-		case e.Out || e.Stopped || e.AwaitsRevert != "", spare && (len(e.Lacks) > 0 || e.Trial.GetReturnsAt() > e.Seq):
+		case e.Out || e.Stopped || e.AwaitsRevert != "", spare && (len(e.Lacks) > 0 || e.Trial.GetReturnsAt() > e.Seq || takenBack[e]):
 			e.Urgency = Needless
 		case spare:
 			e.Urgency = Spare
@@ -120,6 +120,28 @@ func (l Line) agenda() (jobs []Job) {
 	}
 	slices.SortStableFunc(jobs, func(a, b Job) int { return cmp.Compare(a.Urgency, b.Urgency) })
 	return jobs
+}
+
+// withRevertedCommits returns the entries whose trees have a commit that a later one reverts.
+func (l Line) withRevertedCommits() map[*Entry]bool {
+	revertedAt := map[string]uint64{}
+	for _, e := range l {
+		for _, id := range e.Reverts {
+			revertedAt[id] = e.Seq
+		}
+	}
+	found := map[*Entry]bool{}
+	var until uint64
+	for _, e := range l {
+		until = max(until, revertedAt[e.Id])
+		for _, id := range e.Merged {
+			until = max(until, revertedAt[id])
+		}
+		if e.Seq < until {
+			found[e] = true
+		}
+	}
+	return found
 }
 
 // suspicion returns the entries whose results would show where a failing entry's fault began: those before it that have yet to take

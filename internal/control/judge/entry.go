@@ -27,6 +27,8 @@ type Entry struct {
 
 	// Hold says why the commit is not shipping, or is nil.
 	Hold *api.Hold
+	// RevertedNeeds are the commits that it depends on, and that have been reverted. It stays out until it is freed or reverted too.
+	RevertedNeeds []string
 	// Out means that the trees after it lack it. Its own tree never ships.
 	Out bool
 	// Waits means that its tree has something that the stable release lacks.

@@ -11,6 +11,8 @@ import (
 type Branch struct {
 	// Commits are those that have yet to ship and the last few that have, oldest first. None is dropped or ignored.
 	Commits []*api.Commit
+	// Of all that are remembered and on the branch, Reverted are those with a revert, and IgnoredDependants the ignored ones with a Depends-On.
+	Reverted, IgnoredDependants []*api.Commit
 	// ShippedSeq is the position of the stable release, and Floor is the oldest position that may ship after a rollback.
 	ShippedSeq, Floor uint64
 	// ThawedSeq is the newest commit at the last thaw. Nothing was tried while the service was frozen.

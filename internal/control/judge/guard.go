@@ -37,21 +37,70 @@ func (b *Branch) mayFixRollback(c *api.Commit) bool { return c.Seq > b.ShippedSe
 // belowFloor reports whether a commit's tree may have a fault that was rolled back, and lack the fix.
 func (b *Branch) belowFloor(c *api.Commit) bool { return c.Seq > b.ShippedSeq && c.Seq < b.Floor }
 
+// AnyCommit stands in a commit's DependsOn for more ids than are kept. Every id begins with it.
+const AnyCommit = ""
+
+func names(prefixes []string, c *api.Commit) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool {
+		has := func(id string) bool { return strings.HasPrefix(id, prefix) }
+		return has(c.Id) || slices.ContainsFunc(c.Merged, has)
+	})
+}
+
+// declared returns what a commit's trailers name. No tree lacks an ignored commit, so what such a one needs is needed in its place.
+func (b *Branch) declared(c *api.Commit) []string {
+	prefixes := c.DependsOn
+	for _, ignored := range slices.Backward(b.IgnoredDependants) {
+		if ignored.Seq < c.Seq && names(prefixes, ignored) {
+			prefixes = slices.Concat(prefixes, ignored.DependsOn)
+		}
+	}
+	return prefixes
+}
+
+// DependsOn reports whether trailers say that one commit needs another, and no operator has overruled that.
+func (b *Branch) DependsOn(c, other *api.Commit) bool {
+	return len(c.DependsOn) > 0 && other.Seq < c.Seq && !slices.Contains(c.FreedFrom, other.Id) && names(b.declared(c), other)
+}
+
 // needs returns those of some left-out commits that an entry cannot do without: because its message says so, or because git does.
-func needs(e *Entry, out []*Entry) (needed []*Entry) {
+func (b *Branch) needs(e *Entry, out []*Entry) (needed []*Entry) {
 	conflicts := e.Settled.GetConflictsWith()
 	for _, other := range out {
-		names := func(prefix string) bool {
-			has := func(id string) bool { return strings.HasPrefix(id, prefix) }
-			return has(other.Id) || slices.ContainsFunc(other.Merged, has)
-		}
-		declared := !slices.Contains(e.FreedFrom, other.Id) && slices.ContainsFunc(e.DependsOn, names)
 		conflicting := e.Status == Conflicting && (len(conflicts) == 0 || slices.Contains(conflicts, other.Id))
-		if declared || conflicting {
+		if conflicting || b.DependsOn(e.Commit, other.Commit) {
 			needed = append(needed, other)
 		}
 	}
 	return needed
+}
+
+// revertedNeeds returns the commits that a commit depends on, and whose change the branch no longer has.
+func (b *Branch) revertedNeeds(c *api.Commit) (needed []string) {
+	if len(c.DependsOn) == 0 || b.Live(c) {
+		return nil
+	}
+	for _, other := range b.Reverted {
+		if other.RevertedBy != c.Id && b.DependsOn(c, other) && b.staysReverted(other) {
+			needed = append(needed, other.Id)
+		}
+	}
+	return needed
+}
+
+func (b *Branch) staysReverted(c *api.Commit) bool {
+	revert := b.Find(c.GetRevertedBy())
+	return revert.GetSeq() > c.GetSeq() && !b.staysReverted(revert)
+}
+
+// union returns the ids of several lists, each once, in the order of their first appearance.
+func union(lists ...[]string) (all []string) {
+	for _, id := range slices.Concat(lists...) {
+		if !slices.Contains(all, id) {
+			all = append(all, id)
+		}
+	}
+	return all
 }
 
 // withTheirNeeds returns some left-out commits together with all that they need in turn, oldest first.

@@ -97,7 +97,7 @@ func (w *walk) examine(c *api.Commit, lacks []string, returning []*Entry) *Entry
 	for _, back := range returning {
 		since = max(since, back.Trial.GetFreed().GetFleetMs())
 	}
-	e := &Entry{Commit: c, Lacks: lacks, Evidence: w.Evidence(c, lacks, since), Parent: w.parent, returning: returning}
+	e := &Entry{Commit: c, Lacks: lacks, Evidence: w.Evidence(c, lacks, since), Parent: w.parent, returning: returning, RevertedNeeds: w.revertedNeeds(c)}
 	e.ClearedMs, e.failure, e.Waits = max(e.ClearedMs, since), e.Evidence, c.ShippedIn == "" || len(returning) > 0
 	if p := e.Parent; w.BuiltElsewhere && p != nil && p.Status < Untried {
 		e.Parent, e.Skips = p.Parent, append(p.Skips, p.Id) // An entry has one child, so they can all share an array.
@@ -119,18 +119,13 @@ func (w *walk) examine(c *api.Commit, lacks []string, returning []*Entry) *Entry
 // leftBehind takes a commit that a later one has overtaken.
 func (w *walk) leftBehind(c *api.Commit) {
 	e := w.examine(c, c.Without, nil)
-	reason, needed := api.Hold_REASON_RETURNING, slices.Clip(c.Hold.GetNeeds())
-	for _, id := range ids(needs(e, w.out)) {
-		if !slices.Contains(needed, id) {
-			needed = append(needed, id)
-		}
-	}
+	reason, needed := api.Hold_REASON_RETURNING, union(c.Hold.GetNeeds(), ids(w.needs(e, w.out)))
 	switch {
 	case c.HoldOrder != nil:
 		reason = api.Hold_REASON_ORDER
 	case c.Trial.GetHeld() != nil:
 		reason, e.OnTrial = api.Hold_REASON_LOST, true
-	case anyOf(needed, w.out):
+	case anyOf(needed, w.out) || len(e.RevertedNeeds) > 0:
 		reason = api.Hold_REASON_NEEDS
 	default:
 		e.returnsAt = max(w.tip, min(c.Trial.GetReturnsAt(), w.lastReturn))
@@ -154,12 +149,12 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 		lacking, e = stillOut, alone
 	}
 
-	guard, needed := w.guard(c), needs(e, lacking)
+	guard, needed := w.guard(c), w.needs(e, lacking)
 	if len(needed) > 0 && guard != unguarded && c.HoldOrder == nil && w.takeBack(needed) {
 		w.step(c, later)
 		return
 	}
-	e.OnTrial = e.OnTrial || len(needed) == 0 && w.beginsAFault(e)
+	e.OnTrial = e.OnTrial || len(needed)+len(e.RevertedNeeds) == 0 && w.beginsAFault(e)
 	returnsAt := min(c.Trial.GetReturnsAt(), w.lastReturn)
 	switch {
 	case guard == api.Hold_GUARD_LIVE:
@@ -170,7 +165,7 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 	case e.OnTrial && guard == unguarded && !w.fixedAlready(e, later):
 		w.leaveOut(e, reasonOfTrial(e), ids(needed))
 		return
-	case len(needed) > 0:
+	case len(needed)+len(e.RevertedNeeds) > 0:
 		w.leaveOut(e, api.Hold_REASON_NEEDS, ids(needed))
 		e.Hold.Guard = guard
 		return
@@ -228,7 +223,7 @@ func reasonOfTrial(e *Entry) api.Hold_Reason {
 }
 
 func (w *walk) leaveOut(e *Entry, reason api.Hold_Reason, needs []string) {
-	e.Hold, e.Out, e.Waits, e.returning = &api.Hold{Reason: reason, Needs: needs}, true, true, nil
+	e.Hold, e.Out, e.Waits, e.returning = &api.Hold{Reason: reason, Needs: union(needs, e.RevertedNeeds)}, true, true, nil
 	w.line, w.out = append(w.line, e), append(w.out, e)
 }
 
@@ -328,7 +323,7 @@ func (w *walk) releasedBy(c *api.Commit, mayReturn bool) (lacking, returning []*
 		case api.Hold_REASON_UNSPECIFIED:
 			return w.Find(e.RevertedBy).GetSeq() <= c.Seq && !anyOf([]string{e.RevertedBy}, lacking)
 		case api.Hold_REASON_RETURNING, api.Hold_REASON_NEEDS:
-			return mayReturn && e.returnsAt <= c.Seq && !anyOf(e.Hold.Needs, lacking)
+			return mayReturn && e.returnsAt <= c.Seq && !anyOf(e.Hold.Needs, lacking) && len(e.RevertedNeeds) == 0
 		}
 		return false
 	}
@@ -377,7 +372,7 @@ func (w *walk) suspectReturning(failed *Entry) {
 // false, and does nothing, if an order or a revert keeps any of them out.
 func (w *walk) takeBack(needed []*Entry) bool {
 	needed = withTheirNeeds(needed, w.out)
-	if slices.ContainsFunc(needed, func(e *Entry) bool { return e.Hold == nil || e.HoldOrder != nil }) {
+	if slices.ContainsFunc(needed, func(e *Entry) bool { return e.Hold == nil || e.HoldOrder != nil || len(e.RevertedNeeds) > 0 }) {
 		return false
 	}
 	for _, e := range needed {

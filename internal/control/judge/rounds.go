@@ -77,7 +77,7 @@ func (w *walk) wholeRound(e *Entry, usual *api.Round) *api.Round {
 	tree, tip := &api.Tree{}, e
 	for _, other := range w.line {
 		isLacked := func(id string) bool { return slices.Contains(tree.Without, id) }
-		if other.Out && (other.HoldOrder != nil || slices.ContainsFunc(other.Hold.Needs, isLacked)) {
+		if other.Out && (other.HoldOrder != nil || len(other.RevertedNeeds) > 0 || slices.ContainsFunc(other.Hold.Needs, isLacked)) {
 			tree.Without = append(tree.Without, other.Id)
 		} else if !other.Stopped {
 			tip = other
@@ -208,7 +208,7 @@ func (w *walk) addToControl(round *api.Round, lacks []string, control, e, compan
 	}
 	for _, other := range w.line {
 		isDependant := other.HoldReason() == api.Hold_REASON_NEEDS && isLacked(other.Id) && !slices.ContainsFunc(other.Hold.Needs, isLacked)
-		if isDependant && companion != e {
+		if isDependant && companion != e && len(other.RevertedNeeds) == 0 {
 			add(other)
 			round.Dependants = append(round.Dependants, other.Id)
 		}

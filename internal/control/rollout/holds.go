@@ -17,6 +17,10 @@ func explainHold(svc *state.Service, e *judge.Entry) string {
 	case api.Hold_REASON_ORDER:
 		return fmt.Sprintf("%s holds it (%s), until `fleetwave free %s`. %s", e.HoldOrder.By, e.HoldOrder.Reason, fleet.Short(e.Id), whoWaits(e))
 	case api.Hold_REASON_NEEDS:
+		if len(e.RevertedNeeds) > 0 {
+			return fmt.Sprintf("it needs %s, which has been reverted: revert it too or, if it can ship as the branch is, run `fleetwave free %s`. %s",
+				fleet.ShortIDs(e.RevertedNeeds), fleet.Short(e.Id), whoWaits(e))
+		}
 		return fmt.Sprintf("it needs %s, which is left out, and ships when that does", fleet.ShortIDs(e.Hold.Needs))
 	case api.Hold_REASON_RETURNING:
 		return "it has been freed, and ships with the next build that passes"

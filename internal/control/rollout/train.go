@@ -338,6 +338,8 @@ func (t *train) whyNotReady(svc *state.Service, e *judge.Entry, gated bool) wait
 	switch {
 	case fault.HoldReason() == api.Hold_REASON_ORDER:
 		return waitf("`fleetwave free %s`, or a revert of that commit (%s holds it: %s)", fleet.Short(fault.Id), fault.HoldOrder.By, fault.HoldOrder.Reason)
+	case fault.HoldReason() == api.Hold_REASON_NEEDS && len(fault.RevertedNeeds) > 0:
+		return waitf("`fleetwave free %s`, or a revert of that commit (it needs %s, which has been reverted)", fleet.Short(fault.Id), fleet.ShortIDs(fault.RevertedNeeds))
 	case fault != nil && svc.RevertPending(fault.Commit) && fault.Revert.Proposal != nil:
 		return waitf("the revert of commit %s (%s) to be merged: %s", fleet.Short(fault.Id), fault.Subject,
 			cmp.Or(fault.Revert.Proposal.Url, "its pull request has yet to be opened"))
@@ -387,7 +389,7 @@ func firstInTheWay(svc *state.Service, e *judge.Entry) *judge.Entry {
 		switch reason := out.HoldReason(); {
 		case reason == api.Hold_REASON_SUSPECT:
 			return out
-		case reason != api.Hold_REASON_LOST && reason != api.Hold_REASON_ORDER:
+		case reason != api.Hold_REASON_LOST && reason != api.Hold_REASON_ORDER && (out == nil || len(out.RevertedNeeds) == 0):
 		case e.Out || e.Stopped:
 			return out
 		}

@@ -61,7 +61,7 @@ func (s statusReader) WhereInAll(now *api.Stamp, services []*state.Service, pref
 // willSee reports whether svc follows the same branch as other, and has not yet reached other's commit c.
 func willSee(svc, other *state.Service, c *api.Commit) bool {
 	own, theirs := svc.Spec.Source, other.Spec.Source
-	if own == nil || c.Dropped || own.Repository != theirs.GetRepository() || own.Branch != theirs.GetBranch() {
+	if own == nil || c.Dropped || !fleet.SameBranch(own, theirs) {
 		return false
 	}
 	if head := other.CommitByID(svc.Head); head != nil {
@@ -180,7 +180,7 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 		return "held", fmt.Sprintf("it shipped in rollout %s, but the stable build, of rollout %s, lacks it; it goes out again with the next commit",
 			c.ShippedIn, svc.Stable().GetRollout())
 	case c.Dropped:
-		return "dropped", "a force push took it off the branch"
+		return "dropped", "a force push took it off the branch, or the service has left that branch"
 	case carrier != nil:
 		return "rolling_out", fmt.Sprintf("rollout %s has opened %d of %d waves, and is waiting for %s",
 			carrier.Id, len(carrier.Waves), len(carrier.Policy.WavesPercent), cmp.Or(waiting, "its next step"))

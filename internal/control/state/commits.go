@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -130,7 +131,7 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 			Id: c.Id, Seq: seq, Seen: s.data.Now, Merged: c.Merged[:min(len(c.Merged), maxMergedCommits)],
 			Subject: fleet.Line(c.Subject, maxSubjectBytes), Author: fleet.Line(c.Author, maxSubjectBytes),
 			Ignored: c.Ignored, Reverts: c.Reverts[:min(len(c.Reverts), maxMergedCommits)], InOrder: c.InOrder,
-			DependsOn: slices.DeleteFunc(slices.Clone(c.DependsOn[:min(len(c.DependsOn), maxNamedCommits)]), improperID),
+			DependsOn: needsOf(c),
 		})
 		for _, merged := range c.MergedCommits[:min(len(c.MergedCommits), maxNamedCommits)] {
 			svc.Commit(seq).MergedCommits = append(svc.Commit(seq).MergedCommits, &api.Commit{
@@ -148,6 +149,17 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 		s.raiseFloorOverRewrite(svc, needed, svc.Commits[len(svc.Commits)-len(seen.Commits):], seen.Partial)
 	}
 	return nil
+}
+
+// needsOf returns what a reported commit's trailers name, apart from the commits that it has merged itself.
+func needsOf(c *api.Commit) []string {
+	needs := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(c.DependsOn))), func(prefix string) bool {
+		return improperID(prefix) || slices.ContainsFunc(c.Merged, func(id string) bool { return strings.HasPrefix(id, prefix) })
+	})
+	if len(needs) > maxMergedCommits {
+		return []string{judge.AnyCommit}
+	}
+	return needs
 }
 
 func improperID(id string) bool { return fleet.CheckName("", id) != nil }
@@ -246,6 +258,11 @@ func (svc *Service) worthRebuilding(c *api.Commit) bool {
 func (s *State) sourceChanged(svc *Service, next *api.Source) {
 	if next == nil {
 		svc.UnreadSinceMs = 0 // There is no branch to read.
+	}
+	if old := svc.Spec.Source; old != nil && !fleet.SameBranch(old, next) {
+		if hadFloor := svc.dropWaiting(); hadFloor && next != nil {
+			svc.UnreadSinceMs = s.data.Now.FleetMs // The floor moves to the tip of the new branch.
+		}
 	}
 	if next.GetBuildCommand() == "" {
 		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs) // No builder could show that any more.

@@ -75,9 +75,9 @@ func (s *State) settleFloor(svc *Service) {
 // A reversal says that a commit has been reverted.
 type reversal struct {
 	id string
-	// cameWith is the commit itself, or the merge that brought it to the branch.
+	// cameWith is the commit itself, or the later one that brought it to the branch.
 	cameWith *api.Commit
-	bySeq    uint64
+	by       *api.Commit
 }
 
 // deriveReversals lists the reverted commits, newest first, if the service has gates. A revert that is ignored gets no release of its own
@@ -86,22 +86,34 @@ func (svc *Service) deriveReversals() {
 	if svc.reversals = nil; svc.lastStage() <= 0 {
 		return
 	}
-	revertedAt := map[string]uint64{}
+	revertsOf := map[string][]*api.Commit{}
 	for _, c := range slices.Backward(svc.Commits) {
 		if c.Dropped || c.Ignored {
 			continue
 		}
-		if revert := svc.CommitByID(c.RevertedBy); revert != nil && !revert.Ignored {
-			svc.reversals = append(svc.reversals, reversal{c.Id, c, revert.Seq})
-		}
-		for _, id := range c.Merged {
-			if seq, reverted := revertedAt[id]; reverted {
-				svc.reversals = append(svc.reversals, reversal{id, c, seq})
+		note := func(id string) {
+			for _, revert := range revertsOf[id] {
+				svc.reversals = append(svc.reversals, reversal{id, svc.lastBroughtBy(c, revert), revert})
 			}
 		}
-		for _, id := range c.Reverts {
-			revertedAt[id] = c.Seq
+		note(c.Id)
+		for _, id := range c.Merged {
+			note(id)
 		}
+		for _, id := range c.Reverts {
+			revertsOf[id] = append(revertsOf[id], c)
+		}
+	}
+}
+
+// lastBroughtBy returns the commit that last brought a change to the branch before a revert: its own, or the revert of an earlier revert.
+func (svc *Service) lastBroughtBy(c, revert *api.Commit) *api.Commit {
+	for {
+		back := svc.CommitByID(svc.CommitByID(c.RevertedBy).GetRevertedBy())
+		if back.GetSeq() <= c.Seq || back.Seq >= revert.Seq {
+			return c
+		}
+		c = back
 	}
 }
 
@@ -133,7 +145,7 @@ func (svc *Service) obsoleteBecause(stage int, release *api.Release) (reasons []
 		reasons = append(reasons, fmt.Sprintf("a force push took commit %s off the branch", fleet.Short(offered.tip.Id)))
 	}
 	for _, r := range svc.reversals {
-		if r.bySeq > offered.tip.GetSeq() && offered.Has(r.cameWith) && !running.Has(r.cameWith) {
+		if !offered.applies(r.by) && offered.Has(r.cameWith) && !running.Has(r.cameWith) {
 			reasons = append(reasons, fmt.Sprintf("commit %s has been reverted", fleet.Short(r.id)))
 		}
 	}

@@ -27,6 +27,20 @@ func (svc *Service) waitingEntry(prefix string) (*judge.Entry, error) {
 	return e, nil
 }
 
+// thawedFor returns the rollout that was taken back, if the service has since been thawed, and a commit may be the fix that allowed that.
+func (svc *Service) thawedFor(e *judge.Entry) *api.Rollout {
+	if svc.FrozenBecause != "" || e.Seq > svc.FloorSeq {
+		return nil
+	}
+	for _, r := range slices.Backward(svc.Rollouts) {
+		takenBack := r.Withdrawal != nil || r.Ending.GetCause() == api.Cause_CAUSE_OPERATOR || r.Ending.GetCause() == api.Cause_CAUSE_ABORTED
+		if tip := svc.line.Entry(svc.CommitByID(r.Release.Commit)); takenBack && tip != nil && tip.Waits && !tip.Out && tip.Seq < e.Seq {
+			return r
+		}
+	}
+	return nil
+}
+
 func (s *State) holdCommit(svc *Service, by string, order *api.CommitOrder) error {
 	e, err := svc.waitingEntry(order.Commit)
 	switch {
@@ -39,6 +53,9 @@ func (s *State) holdCommit(svc *Service, by string, order *api.CommitOrder) erro
 			fleet.Short(e.Id), svc.Name())
 	case svc.branch.Live(e.Commit):
 		return reject(Conflict, "rollout %s is shipping commit %s: run `fleetwave rollback %s` first", svc.Running().Id, fleet.Short(e.Id), svc.Name())
+	case e.HoldOrder == nil && svc.thawedFor(e) != nil:
+		return reject(Conflict, "commit %s may be the fix for rollout %s, whose fault would ship again without it: run `fleetwave freeze %s`, and then hold it. "+
+			"Thaw the service once the other commits may ship without it", fleet.Short(e.Id), svc.thawedFor(e).Id, svc.Name())
 	}
 	e.HoldOrder = &api.HoldOrder{By: by, Reason: fleet.Line(order.Reason, maxSubjectBytes), At: s.data.Now}
 	s.announceHold(svc, e.Commit, "held")
@@ -66,7 +83,7 @@ func (s *State) freeCommit(svc *Service, by string, order *api.CommitOrder) erro
 		return err
 	case reason == api.Hold_REASON_UNSPECIFIED || reason == api.Hold_REASON_RETURNING:
 		return reject(Conflict, "commit %[1]s is not held: see `fleetwave where %[1]s`", fleet.Short(e.Id))
-	case reason == api.Hold_REASON_NEEDS && e.Status == judge.Conflicting:
+	case reason == api.Hold_REASON_NEEDS && e.Status == judge.Conflicting && len(e.RevertedNeeds) == 0:
 		return reject(Conflict, "git cannot take commit %s without %s: free that first", fleet.Short(e.Id), fleet.ShortIDs(e.Hold.Needs))
 	case reason == api.Hold_REASON_NEEDS:
 		e.FreedFrom, e.Commit.Hold = slices.Concat(e.FreedFrom, e.Hold.Needs), nil

@@ -57,6 +57,12 @@ func (svc *Service) describeBranch() *judge.Branch {
 		if c.Seq >= first && !c.Dropped && !c.Ignored || svc.overtaken(c) {
 			b.Commits = append(b.Commits, c)
 		}
+		if !c.Dropped && c.RevertedBy != "" {
+			b.Reverted = append(b.Reverted, c)
+		}
+		if !c.Dropped && c.Ignored && len(c.DependsOn) > 0 {
+			b.IgnoredDependants = append(b.IgnoredDependants, c)
+		}
 	}
 	return b
 }

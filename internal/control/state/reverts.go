@@ -107,7 +107,10 @@ func (svc *Service) RevertJob(c *api.Commit) *api.RevertJob {
 	}
 	undone := []string{c.Id}
 	for _, later := range svc.line {
-		if slices.ContainsFunc(later.Hold.GetNeeds(), func(id string) bool { return slices.Contains(undone, id) }) && later.Out {
+		isNeeded := func(id string) bool {
+			return later.Out && slices.Contains(later.Hold.GetNeeds(), id) || later.Waits && svc.branch.DependsOn(later.Commit, svc.CommitByID(id))
+		}
+		if slices.ContainsFunc(undone, isNeeded) {
 			undone = append(undone, later.Id)
 		}
 	}

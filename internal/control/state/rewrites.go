@@ -34,6 +34,18 @@ func (svc *Service) dropAfter(fork string) (needed []*api.Commit) {
 	return needed
 }
 
+// dropWaiting follows a change of branch. The waiting commits may not be on the new one. If they are, a builder reports them again.
+// It reports whether the floor was among them.
+func (svc *Service) dropWaiting() (hadFloor bool) {
+	var fork *api.Commit
+	for _, c := range svc.Commits {
+		if !c.Dropped && (c.Seq <= svc.ShippedSeq || svc.branch.Live(c)) {
+			fork = c
+		}
+	}
+	return len(svc.dropAfter(fork.GetId())) > 0
+}
+
 // raiseFloorOverRewrite puts the floor at the first of some new commits by which every needed one has come back. If any cannot be
 // recognised, it may be in any of them, so the floor is at the tip. Partial means that the tip has yet to be reported.
 func (s *State) raiseFloorOverRewrite(svc *Service, needed, added []*api.Commit, partial bool) {

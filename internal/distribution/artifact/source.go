@@ -158,6 +158,41 @@ func (s *Source) checkUnchanged(path string) error {
 	return err
 }
 
+// ChangedFile returns the path of a file whose contents are no longer those that were hashed, or "". It reads only files that have
+// been written or replaced since.
+func (s *Source) ChangedFile() string {
+	var offset int64
+	for _, found := range s.found {
+		if found.Mode().IsRegular() && !s.stillHas(found, offset) {
+			return found.Path
+		}
+		offset += found.Size
+	}
+	return ""
+}
+
+// stillHas takes a regular file, and its offset in the stream of all.
+func (s *Source) stillHas(found entry, offset int64) bool {
+	root := folder{s.root, s.open}
+	info, err := fs.Stat(root, found.Path)
+	if err != nil {
+		return false
+	}
+	now, err := newEntry(root, found.Path, info)
+	if err != nil || now.File != found.File {
+		return false
+	}
+	m := s.Manifest
+	for i := 0; now != found && i < m.NumChunks() && m.ChunkOffset(i) < offset+found.Size; i++ {
+		if m.ChunkOffset(i)+int64(m.ChunkLen(i)) <= offset {
+			continue
+		} else if _, err := s.ReadChunk(i, nil); err != nil {
+			return false
+		}
+	}
+	return true
+}
+
 // An entry is a file as it was found. It changes whenever the file is written or replaced.
 type entry struct {
 	File

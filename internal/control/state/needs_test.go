@@ -1,0 +1,104 @@
+package state_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+)
+
+func changeSource(l *Log, change func(*api.Service)) {
+	spec := proto.CloneOf(l.Svc().Spec)
+	change(spec)
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+}
+
+func TestTheDependantOfARevertedCommitWaitsToBeFreed(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("schema")
+	l.Must(holdOrder("schema"))
+	observe(l, &api.Commit{Id: "user", DependsOn: []string{"schema"}})
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"schema"}})
+	l.Built("revert")
+	shipByTrain(l, "revert")
+	if l.Merge("later"); !slices.Equal(l.Entry("later").Lacks, []string{"user"}) {
+		t.Fatalf("a later commit is built without %v", l.Entry("later").Lacks)
+	}
+	if l.Must(freeOrder("user")); len(l.Entry("later").Lacks) > 0 {
+		t.Errorf("after the free it is built without %v", l.Entry("later").Lacks)
+	}
+}
+
+func TestNoNeedIsLostAmongManyOrBehindAnIgnoredCommit(t *testing.T) {
+	for _, others := range []int{0, 60, 600} {
+		l := reverting(t, 10)
+		l.Merge("schema")
+		l.Must(holdOrder("schema"))
+		observe(l, &api.Commit{Id: "ignored", Ignored: true, DependsOn: []string{"schema"}})
+		user := &api.Commit{Id: "user", DependsOn: []string{"ignored"}}
+		if others > 0 {
+			user.DependsOn = []string{"schema"}
+		}
+		for i := range others {
+			user.DependsOn = slices.Insert(user.DependsOn, 0, fmt.Sprint("other", i))
+		}
+		if observe(l, user); l.Entry("user").HoldReason() != api.Hold_REASON_NEEDS {
+			t.Errorf("with %d other needs it does not wait", others)
+		}
+	}
+}
+
+func TestARevertTakesDependantsWhereNoCommitIsLeftOut(t *testing.T) {
+	l := reverting(t, 10)
+	observe(l, &api.Commit{Id: "bad", InOrder: true})
+	observe(l, &api.Commit{Id: "user", DependsOn: []string{"bad"}})
+	l.Broke("bad")
+	if got := l.Svc().RevertJob(l.Svc().CommitByID("bad")).Dependants; !slices.Equal(got, []string{"user"}) {
+		t.Errorf("the dependants are %v", got)
+	}
+}
+
+func TestNothingShipsFromABranchThatTheServiceHasLeft(t *testing.T) {
+	for name, change := range map[string]func(*api.Service){
+		"branch":     func(s *api.Service) { s.Source.Branch = "release" },
+		"repository": func(s *api.Service) { s.Source.Repository = "fork" },
+		"source":     func(s *api.Service) { s.Source = nil },
+		"spelling":   func(s *api.Service) { s.Source.Repository += "/" },
+	} {
+		l := reverting(t, 10)
+		if changeSource(l, change); mayShip(l, "sound") != (name == "spelling") {
+			t.Errorf("after a change of %s, the commit may ship: %v", name, mayShip(l, "sound"))
+		}
+	}
+}
+
+func TestWhatMayBeTheFixIsHeldOnlyUnderAFreeze(t *testing.T) {
+	l := reverting(t, 10)
+	shipByTrain(l, "sound")
+	l.Merge("fault")
+	l.Built("fault")
+	shipByTrain(l, "fault")
+	l.Must(rollback())
+	l.Merge("other", "fix")
+	l.Must(keyedOrder(t, `thaw {}`))
+	rejected(l, holdOrder("fix"), "fleetwave freeze")
+	l.Must(holdOrder("fault"))
+	l.Must(holdOrder("fix"))
+}
+
+func TestARevertedCommitGetsNoSpareRun(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("bad", "between")
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"bad"}})
+	l.Built("revert")
+	shipByTrain(l, "revert")
+	for _, job := range l.Svc().Agenda() {
+		if job.Id == "bad" || job.Id == "between" {
+			t.Errorf("%s is on the agenda", job.ID())
+		}
+	}
+}
