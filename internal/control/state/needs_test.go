@@ -102,3 +102,24 @@ func TestARevertedCommitGetsNoSpareRun(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTrainDoesNotGoBehindABuildThatWasShippedByItsID(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("fix")
+	l.Built("fix")
+	if shipped(l, "fix"); mayShip(l, "sound") || l.Svc().CommitByID("fix").ShippedIn == "" {
+		t.Errorf("the commits are %v", l.Svc().Commits)
+	}
+}
+
+func TestNoFallbackHasARevertedCommitOfAMerge(t *testing.T) {
+	l := reverting(t, 10)
+	for _, c := range []*api.Commit{{Id: "merge", Merged: []string{"bad"}}, {Id: "revert", Reverts: []string{"bad"}}} {
+		observe(l, c)
+		l.Built(c.Id)
+		shipByTrain(l, c.Id)
+	}
+	if fallback := l.Svc().Goal.Fallback; fallback != nil {
+		t.Errorf("hosts may fall back to commit %s", fallback.Commit)
+	}
+}

@@ -262,3 +262,10 @@ func (svc *Service) forgetDroppedReverts() {
 		}
 	}
 }
+
+// revertsPartOf reports whether a commit reverts one that came to a release inside a merge.
+func (svc *Service) revertsPartOf(revert *api.Commit, release *api.Release) bool {
+	return slices.ContainsFunc(revert.Reverts, func(id string) bool {
+		return slices.ContainsFunc(svc.Commits, func(c *api.Commit) bool { return slices.Contains(c.Merged, id) && svc.ContentsOf(release).Has(c) })
+	})
+}

@@ -193,6 +193,9 @@ func (s *State) rolloutOfBuild(svc *Service, by string, build *api.Build, commit
 	}
 	if commit == nil {
 		svc.nameCommitOf(release)
+		if named := svc.CommitByID(release.Commit); named.GetSeq() > svc.ShippedSeq && !Skipped(named) {
+			commit = named
+		}
 	}
 	r, err := s.newRollout(svc, 0, by, svc.withSettings(release, changes))
 	if err == nil {

@@ -35,7 +35,7 @@ func (svc *Service) withRevertedCommits(releases []*api.Release) (sequences []ui
 		head := svc.CommitByID(r.Commit).GetSeq()
 		if slices.ContainsFunc(svc.Commits, func(c *api.Commit) bool {
 			if c.Seq > head {
-				return !c.Dropped && !c.Ignored && slices.ContainsFunc(c.Reverts, forgotten)
+				return !c.Dropped && !c.Ignored && (slices.ContainsFunc(c.Reverts, forgotten) || svc.revertsPartOf(c, r))
 			}
 			return c.RevertedBy != "" && !slices.Contains(r.Without, c.Id) && svc.CommitByID(c.RevertedBy).GetSeq() > head
 		}) {
