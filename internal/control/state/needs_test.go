@@ -123,3 +123,13 @@ func TestNoFallbackHasARevertedCommitOfAMerge(t *testing.T) {
 		t.Errorf("hosts may fall back to commit %s", fallback.Commit)
 	}
 }
+
+func TestNoFallbackHasADroppedCommit(t *testing.T) {
+	l := reverting(t, 10)
+	shipByTrain(l, "sound")
+	forcePush(l, "", titled("instead", "Instead"))
+	l.Built("instead")
+	if shipByTrain(l, "instead"); l.Svc().Goal.Fallback != nil {
+		t.Error("hosts may fall back to the dropped commit")
+	}
+}

@@ -28,12 +28,13 @@ func (svc *Service) Good() []*api.Release { return svc.goodIn(0) }
 func (svc *Service) StableIn(stage int) *api.Release { return at(svc.goodIn(stage), 0) }
 
 // withRevertedCommits returns the sequences of those releases that have a commit, and lack the later one that reverts it.
+// A force push that has dropped their commit counts as a revert.
 func (svc *Service) withRevertedCommits(releases []*api.Release) (sequences []uint64) {
 	// Once old commits have been forgotten, one that is not known is taken to be among them, and so in every release.
 	forgotten := func(id string) bool { return svc.Commits[0].Seq > 1 && svc.CommitByID(id) == nil }
 	for _, r := range releases {
 		head := svc.CommitByID(r.Commit).GetSeq()
-		if slices.ContainsFunc(svc.Commits, func(c *api.Commit) bool {
+		if svc.CommitByID(r.Commit).GetDropped() || slices.ContainsFunc(svc.Commits, func(c *api.Commit) bool {
 			if c.Seq > head {
 				return !c.Dropped && !c.Ignored && (slices.ContainsFunc(c.Reverts, forgotten) || svc.revertsPartOf(c, r))
 			}

@@ -69,6 +69,8 @@ type place struct {
 	tested, ignored bool
 	// last means that its status becomes that of the condition, function or shell.
 	last bool
+	// tries names the variable for the status of the latest try, inside a loop with a line like `fetch && break`.
+	tries string
 }
 
 func (p place) condition() place {
@@ -121,6 +123,13 @@ func (c *checker) list(stmts []*syntax.Stmt, p place) {
 func (c *checker) line(stmt *syntax.Stmt, p place) {
 	if stmt.Background {
 		c.job(stmt, p)
+		return
+	}
+	if isTry(stmt) && p.tries != "" {
+		and := binary(stmt, syntax.AndStmt)
+		c.statement(and.X, p.condition())
+		c.insert(start(and.Y), p.tries+"=0 && ")
+		c.insert(end(stmt), "; "+p.tries+"=$?; (exit $"+p.tries+") && :")
 		return
 	}
 	if and := shortIf(stmt); and != nil && !p.last {
@@ -178,7 +187,12 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 
 func (c *checker) command(stmt *syntax.Stmt, p place) {
 	repeated := p
-	repeated.last = false
+	repeated.last, repeated.tries = false, ""
+	if retries(stmt) { // It fails if its last try has.
+		repeated.tries = fmt.Sprint("fleetwave_try", start(stmt))
+		c.insert(stmt.Cmd.Pos().Offset(), "{ "+repeated.tries+"=0; ")
+		defer c.insert(stmt.Cmd.End().Offset(), "; (exit $"+repeated.tries+"); }")
+	}
 	switch cmd := stmt.Cmd.(type) {
 	case *syntax.Block:
 		c.list(cmd.Stmts, p)

@@ -160,3 +160,16 @@ func TestAScriptThatCouldHideAFailureIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestARetryLoopFailsOnlyIfItsLastTryDoes(t *testing.T) {
+	for text, want := range map[string]string{
+		"for c in false true false; do $c | cat && break; echo $?; done":                  "1 end",
+		"for c in false false; do $c && break; echo again; done":                          "again again fails",
+		"f() { for c in $(echo false); do $c && break; true; done; true; }; f || echo no": "no end",
+		"c=false; while :; do $c && break; c=true; done >/dev/null":                       "end",
+	} {
+		if got := run(t, text+"\necho end", Build); got != want {
+			t.Errorf("%q gave %q, want %q", text, got, want)
+		}
+	}
+}

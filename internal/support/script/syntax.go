@@ -90,9 +90,26 @@ func shortIf(stmt *syntax.Stmt) *syntax.BinaryCmd {
 	}
 }
 
+// isTry reports whether a statement is like `fetch && break`.
+func isTry(stmt *syntax.Stmt) bool {
+	and := binary(stmt, syntax.AndStmt)
+	return and != nil && calls(and.Y, "break") && shortIf(stmt) == nil
+}
+
+// retries reports whether a statement is a loop with such a line.
+func retries(stmt *syntax.Stmt) bool {
+	switch loop := stmt.Cmd.(type) {
+	case *syntax.ForClause:
+		return slices.ContainsFunc(loop.Do, isTry)
+	case *syntax.WhileClause:
+		return slices.ContainsFunc(loop.Do, isTry)
+	}
+	return false
+}
+
 // needsNoCheck reports whether a statement cannot fail, has its checks inside it, or deals with its own failure.
 func needsNoCheck(stmt *syntax.Stmt) bool {
-	if stmt.Negated || len(substitutions(stmt)) > 0 {
+	if stmt.Negated || retries(stmt) || len(substitutions(stmt)) > 0 {
 		return false
 	}
 	switch cmd := stmt.Cmd.(type) {
