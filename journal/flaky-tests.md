@@ -65,3 +65,19 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
   no poll sees the first run's failure. It and `compare-canaries.txtar` now forbid the word everywhere but in that phrase.
 - `TestOneTeamCanNeitherShipNorReadAnothersService` failed once under the race detector, at a load of 160. It asked a relay with a single attempt, which allows 1.5 s for the handshake, and so
   timed the machine by accident. It now tries again as a real client does, and still demands a refusal.
+
+## The three tests that CI refused after 0.3.0
+
+A tester (a model) made each fail, and measured why.
+
+| Test | Cause | Mend |
+|---|---|---|
+| `what-is-wrong-now` | The product: [FL2](bugs/FL2-a-new-leader-forgot-who-was-back.md), and by reading [FL1](bugs/FL1-doctor-passed-an-unread-status.md) and [FL3](bugs/FL3-doctor-passed-an-outage-under-a-new-leader.md). The test also counted the rows of an answer that said that its leader was new. | Those fixes. The test passes over such an answer. |
+| `blame-supervisor` | The product: [FL4](bugs/FL4-a-failed-program-went-on-baking.md), [FL5](bugs/FL5-an-unchecked-host-counted-as-failing.md) and [K20](bugs/K20-an-early-wave-passed-on-an-old-report.md). And with autogroups each supervisor got as much processor time as all nodes together: of 14 runs on two cores 13 failed, and 2 once each node had a session. | Those fixes. The nodes of `dev` and of both checks have sessions of their own. |
+| `load.TestASmallFleetOutlivesItsFaults`, the neighbour of a test that is set aside | Its relays and hosts ran under `nice`, and so yielded to every other test. | It uses `Plain`. Its limits, hosts and phases are the same. That also lets its hosts collect garbage as they go, on two threads or more instead of three. |
+
+My first replacement in `what-is-wrong-now` waited for exactly the four rows. A second reader (a model) found that looser, since it waited out a passing row of any kind.
+The same reader found that `.ci/run` would have passed without some parts if `taskset` had failed.
+
+`consensus.TestOnRealSocketsAndDisks` is no longer parallel. It ran in real time beside fifteen tests in virtual time, in one process, and had failed twice for that.
+CI now compiles everything first, gives the tests in virtual time a quarter of the cores, and bounds the fleets on the rest.
