@@ -598,8 +598,7 @@ def restore_from_a_log(f):
     each_leads(f, "after the restore")
     past_holds(f, barred, repeat, "after the restore")
     f.kill("c1")
-    f.settle("v5")
-    f.must("P5", "Rollback", service="app")
+    f.must("P5", "Rollback", service="app", rollout=f.settle("v5")["id"])
     f.due("P5", "v4", promised(10), "a withdrawal after a restore")
 
 
