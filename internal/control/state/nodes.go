@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -101,6 +102,11 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 		return nil, reject(Conflict, "the fleet has used all %d host numbers", fleet.MaxHostNumber)
 	}
 	if n.Role == api.Role_ROLE_HOST && !bytes.Equal(old.GetPublicKey(), n.PublicKey) {
+		relabelled := old.GetLabelsVersion() > 0 && !old.Retired
+		if relabelled && len(token.Labels.GetLabels()) == 0 && !maps.Equal(old.Labels, n.Labels) {
+			return nil, reject(Conflict, "an operator has given %s the labels {%s}, and it asks for {%s}: correct its --label flags, "+
+				"or make a token with the labels that it is to have", n.Name, describeLabels(old.Labels), describeLabels(n.Labels))
+		}
 		if err := cmp.Or(s.checkRoomOn(token), s.checkChosenLabels(token, n)); err != nil {
 			return nil, err
 		}
@@ -122,6 +128,9 @@ func (s *State) enrol(n *api.Node) *api.Node {
 	case old != nil:
 		s.revoke(old)
 		n.Number, n.ExcludedBecause, n.KeySerial = old.Number, old.ExcludedBecause, s.nextKeySerial()
+		if maps.Equal(old.Labels, n.Labels) {
+			n.LabelsVersion = old.LabelsVersion
+		}
 		s.record(n.Name, "enrolled again with a new key")
 	case n.Role == api.Role_ROLE_HOST:
 		n.Number = s.nextNumber()
