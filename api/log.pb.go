@@ -4463,8 +4463,10 @@ type OrderReceipt struct {
 	Applied            *ApplyServiceResponse `protobuf:"bytes,9103,opt,name=applied,proto3" json:"applied,omitempty"`
 	Node               *Node                 `protobuf:"bytes,9104,opt,name=node,proto3" json:"node,omitempty"`
 	TokenExpiresUnixMs int64                 `protobuf:"varint,9105,opt,name=token_expires_unix_ms,json=tokenExpiresUnixMs,proto3" json:"token_expires_unix_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The CRC-32 of the order's reason, which the digest leaves out.
+	ReasonChecksum uint32 `protobuf:"varint,9106,opt,name=reason_checksum,json=reasonChecksum,proto3" json:"reason_checksum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OrderReceipt) Reset() {
@@ -4591,6 +4593,13 @@ func (x *OrderReceipt) GetNode() *Node {
 func (x *OrderReceipt) GetTokenExpiresUnixMs() int64 {
 	if x != nil {
 		return x.TokenExpiresUnixMs
+	}
+	return 0
+}
+
+func (x *OrderReceipt) GetReasonChecksum() uint32 {
+	if x != nil {
+		return x.ReasonChecksum
 	}
 	return 0
 }
@@ -5526,7 +5535,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05stage\x18\v \x01(\rR\x05stage\x12 \n" +
 	"\tconvicted\x18d \x01(\tB\x02\x18\x01R\tconvicted\x12\x1f\n" +
 	"\tproved_by\x18e \x03(\tB\x02\x18\x01R\bprovedBy\x12\x1d\n" +
-	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\xc8\x03\n" +
+	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\xf2\x03\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -5541,7 +5550,8 @@ const file_log_proto_rawDesc = "" +
 	"\x04salt\x18\x8eG \x01(\fR\x04salt\x12=\n" +
 	"\aapplied\x18\x8fG \x01(\v2\".fleetwave.v1.ApplyServiceResponseR\aapplied\x12'\n" +
 	"\x04node\x18\x90G \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x122\n" +
-	"\x15token_expires_unix_ms\x18\x91G \x01(\x03R\x12tokenExpiresUnixMs\"\xa1\x01\n" +
+	"\x15token_expires_unix_ms\x18\x91G \x01(\x03R\x12tokenExpiresUnixMs\x12(\n" +
+	"\x0freason_checksum\x18\x92G \x01(\rR\x0ereasonChecksum\"\xa1\x01\n" +
 	"\n" +
 	"KeyRecords\x12\x1f\n" +
 	"\vlast_serial\x18\x01 \x01(\x04R\n" +

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"hash/crc32"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -39,15 +40,24 @@ func (s *State) Receipts(by, key string) (receipts []*api.OrderReceipt) {
 }
 
 // Receipt returns the receipt that has taken an order's key, or nil, and whether the order is a repeat of that one. Another author
-// takes a key only with the same kind of order for the same service, so teams need not keep their keys apart.
+// takes a key only with the same kind of order for the same service and reason, so people need not keep their keys apart.
 func (s *State) Receipt(cmd *api.Command) (r *api.OrderReceipt, repeats bool) {
 	for _, r := range s.Receipts(cmd.By, cmd.Key) {
-		if r.By == cmd.By || r.Order == describeOrder(cmd) {
+		if r.By == cmd.By || r.Order == describeOrder(cmd) && r.ReasonChecksum == reasonChecksum(cmd) {
 			// Version 0.1.0 kept no digest.
 			return r, r.Digest == nil || bytes.Equal(r.Digest, orderDigest(cmd)) && s.isBuildOfReceipt(r, orderedBuild(cmd))
 		}
 	}
 	return nil, false
+}
+
+func reasonChecksum(cmd *api.Command) uint32 {
+	if field := kindOf(cmd); field != nil && field.Message() != nil {
+		if order, ok := cmd.ProtoReflect().Get(field).Message().Interface().(interface{ GetReason() string }); ok {
+			return crc32.ChecksumIEEE([]byte(order.GetReason()))
+		}
+	}
+	return 0
 }
 
 func orderedBuild(cmd *api.Command) string {
@@ -90,6 +100,7 @@ func newReceipt(cmd *api.Command) *api.OrderReceipt {
 	}
 	r := beginReceipt(cmd)
 	r.By, r.Key, r.Order, r.Digest = cmd.By, cmd.Key, describeOrder(cmd), orderDigest(cmd)
+	r.ReasonChecksum = reasonChecksum(cmd)
 	return r
 }
 

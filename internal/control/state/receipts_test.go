@@ -81,3 +81,15 @@ func TestARepeatIsToldTheVersionThatItsOrderGaveASecret(t *testing.T) {
 		t.Errorf("two orders were told the versions %d and %d, and the first one's repeat %d", first, second, repeat)
 	}
 }
+
+func TestAnotherAuthorRepeatsAnOrderOnlyWithItsReason(t *testing.T) {
+	l := New(t, 3, nil)
+	l.Must(keyedOrder(t, `freeze {reason: "a fire"}`))
+	l.Must(&api.Command{By: "ann", Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
+	for _, reason := range []string{"a fire", "a flood"} {
+		l.Must(&api.Command{By: "bob", Key: "k", Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: reason}}})
+		if frozen := l.Svc().FrozenBecause != ""; frozen != (reason == "a flood") {
+			t.Errorf("after his freeze for %s, the service is frozen: %t", reason, frozen)
+		}
+	}
+}
