@@ -214,6 +214,9 @@ func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Com
 			s.orders = s.orders[1:]
 		}
 		return nil, false
+	case len(s.orders) > 0 && own.GetReachWave() != nil && s.durability.mayDecide() && s.goalPublished(svc):
+		// While a rollback waits for permits, the log may learn that the wave is healthy. Whether hosts keep its secrets depends on that.
+		return []*Proposal{s.orders[0], {Command: own, decidedOn: svc.ChangedIndex}}, true
 	case len(s.orders) > 0:
 		return []*Proposal{s.orders[0]}, true
 	case s.durability.stuck() && svc.TurnsBack(own):

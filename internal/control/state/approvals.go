@@ -21,6 +21,11 @@ func (s *State) approve(svc *Service, by string, req *api.ApproveRequest) (*api.
 			"to give that on purpose, run `fleetwave approve %s --rollout %s`",
 			fleet.Short(other.Build), fleet.DescribeRelease(w.Release, other), svc.Name(), w.Release.Rollout)
 	}
+	before := svc.Rollout(w.Release.Rollout)
+	if before.GetApprovedBy() != "" && s.now() < fleet.Millis(before.Accepted.FleetMs)+mayBeUnseenFor && req.Stage+req.Rollout == "" {
+		return nil, reject(Conflict, "%s has just approved that release for stage %s, so an approval now would be for the next gate: "+
+			"to give that on purpose, add --stage %s", before.ApprovedBy, before.Stage, svc.Spec.Stages[stage].Name)
+	}
 	w.ApprovedBy, w.ApprovedDespite = by, strings.Join(svc.obsoleteBecause(stage, w.Release), "; ")
 	s.record(by, "approved %s%s of %s for stage %s%s", fleet.DescribeRelease(w.Release, svc.StableIn(stage)),
 		suffix(", of commit ", fleet.Short(w.Release.Commit)), svc.Name(), svc.Spec.Stages[stage].Name, suffix(": ", req.Reason))

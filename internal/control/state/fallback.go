@@ -36,6 +36,8 @@ func (svc *Service) safeFallbackIn(stage int) *api.Release {
 		good := svc.goodIn(stage)
 		newest := good[slices.IndexFunc(good, func(r *api.Release) bool { return versionIn(r.Run, ref.Name) != nil })]
 		switch now := versionIn(newest.Run, ref.Name); {
+		case newest != good[0] && svc.hasReplaced(now):
+			return nil // No host has been given the new value.
 		case now.Id == ref.Id:
 		case now.AsFile && !ref.AsFile, fleet.GivesSecretToMore(r.Run, newest.Run, ref.Name):
 			return nil // The new value may not be text, or not be for these hosts.
@@ -47,6 +49,13 @@ func (svc *Service) safeFallbackIn(stage int) *api.Release {
 		return r
 	}
 	return withVersions(r, func(ref *api.SecretRef) *api.Secret { return versions[ref.Name] })
+}
+
+// hasReplaced reports whether a secret has a later version that is neither held nor rejected.
+func (svc *Service) hasReplaced(ref *api.SecretRef) bool {
+	return slices.ContainsFunc(svc.Changes, func(c *api.SettingsChange) bool {
+		return c.Secret.GetName() == ref.Name && c.Secret.Version > ref.Version && !isHeld(c) && c.State != api.SettingsChange_STATE_REJECTED
+	})
 }
 
 // olderGoodIn returns the ids of a stage's good releases beside an assigned one and its fallback. It names those that the stage would keep

@@ -67,7 +67,9 @@ func TestALaterStagesVerdictLeavesTheFirstOnItsData(t *testing.T) {
 	inStages(l, 2)
 	applyRun(l, false, func(run *api.Run) { run.Data = "new" })
 	shipped(l, "v2")
-	l.Must(fail(entered(l, 1, l.Svc().Stable().Sequence), api.Cause_CAUSE_VERDICT))
+	running := entered(l, 1, l.Svc().Stable().Sequence)
+	rejected(l, rollback(), "fleetwave abort "+running)
+	l.Must(fail(running, api.Cause_CAUSE_VERDICT))
 	for stage, want := range []string{"new", "old"} {
 		if r := l.Svc().StableIn(stage); r.Build != BuildID("v1") || r.Run.Data != want {
 			t.Errorf("stage %d runs %v", stage, r)

@@ -216,6 +216,7 @@ func (o *randomOperator) rollBackCode(request *api.RollbackRequest) (accepted bo
 	password := func() string { return o.svc().Stable().Run.Secrets["PASSWORD"].Id }
 	before := password()
 	if r := o.svc().Running(); r != nil && r.StageIndex == 0 && len(r.Waves) > 0 {
+		o.order(reach(r.Id, 0))
 		before = r.Release.Run.Secrets["PASSWORD"].Id // The one wave has every host.
 	}
 	accepted = o.order(rollbackBy(request))

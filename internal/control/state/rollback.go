@@ -89,13 +89,20 @@ func (svc *Service) checkSomethingIsLeft(bad *api.Rollout, f fault) error {
 func (s *State) checkReturns(svc *Service, f fault) error {
 	for i, stable := range svc.stableReleases() {
 		back := svc.leftIn(i, f)
-		if back == nil || stable == nil || back == stable {
+		left, running := stable, svc.Running()
+		if healthyEverywhere(running) && int(running.StageIndex) == i {
+			left = running.Release
+		}
+		if back == nil || stable == nil || back == left {
 			continue
 		}
 		moved, remedy := fleet.MovedData(stable.Run, back.Run), "apply a file with the settings that you want"
-		if back.Build != stable.Build {
+		if back.Build != left.Build {
 			remedy = fmt.Sprintf("for that build with the present settings, freeze %s and run `fleetwave ship --build %s -s %[1]s --despite-freeze`",
 				svc.Name(), fleet.Short(back.Build))
+		}
+		if running.GetStageIndex() > 0 {
+			remedy = fmt.Sprintf("run `fleetwave abort %s`; then, %s", running.Id, remedy)
 		}
 		if back.Build != stable.Build || f.allSince {
 			moved = fleet.Moved(stable.Run, back.Run)
@@ -104,7 +111,7 @@ func (s *State) checkReturns(svc *Service, f fault) error {
 			return reject(Conflict, "rollout %s had another %s, which a rollback does not take back: %s", back.Rollout, moved, remedy)
 		}
 		for _, ref := range fleet.SecretRefs(back.Run) {
-			if version := s.versionToKeep(svc, ref, stable, nil); version != nil && version.Id != ref.Id && svc.shutsOut(back.Run, stable.Run, ref.Name) {
+			if version := s.versionToKeep(svc, ref, left, nil); version != nil && version.Id != ref.Id && svc.shutsOut(back.Run, left.Run, ref.Name) {
 				return reject(Conflict, "the settings of rollout %s would give version %d of secret %s to hosts that a later file leaves out: %s",
 					back.Rollout, version.Version, ref.Name, remedy)
 			}

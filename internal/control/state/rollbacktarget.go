@@ -25,11 +25,10 @@ func (svc *Service) MeantByRollback(by, stage string, now time.Duration) *api.Ro
 		}
 		newest = cmp.Or(newest, r)
 		if isUndone(r) && (r == newest || r.Ending.Cause != api.Cause_CAUSE_OVERTAKEN) {
-			undoneMs := cmp.Or(r.Withdrawal.GetCommitted(), r.Ending.Ended).FleetMs
 			// Whoever ships after a rollout has failed knows of the failure. An operator's rollback may be a colleague's, under the same name.
 			seen := shippedSince && r.Withdrawal == nil && r.Ending.Cause != api.Cause_CAUSE_OPERATOR
-			nothingSince := r == newest || undoneMs > newest.Accepted.FleetMs && newest.Ending != nil
-			if nothingSince || !seen && now < fleet.Millis(undoneMs)+mayBeUnseenFor {
+			nothingSince := r == newest || undoneMs(r) > newest.Accepted.FleetMs && newest.Ending != nil
+			if nothingSince || !seen && now < fleet.Millis(undoneMs(r))+mayBeUnseenFor {
 				return r
 			}
 		}
@@ -37,6 +36,21 @@ func (svc *Service) MeantByRollback(by, stage string, now time.Duration) *api.Ro
 	}
 	usual, _ := svc.inForce(stage)
 	return usual
+}
+
+// justRolledBack returns the rollouts that were withdrawn, or ended by an operator's rollback, so recently that a colleague may not know.
+func (s *State) justRolledBack(svc *Service) (rollouts []*api.Rollout) {
+	for _, r := range svc.Rollouts {
+		rolledBack := r.Withdrawal != nil || r.Ending.GetCause() == api.Cause_CAUSE_OPERATOR
+		if rolledBack && s.now() < fleet.Millis(undoneMs(r))+mayBeUnseenFor {
+			rollouts = append(rollouts, r)
+		}
+	}
+	return rollouts
+}
+
+func undoneMs(r *api.Rollout) int64 {
+	return cmp.Or(r.Withdrawal.GetCommitted(), r.Ending.Ended).FleetMs
 }
 
 // inForce returns the running rollout, or else that of the stable release, or nil. If a stage is named, only its rollouts count.

@@ -31,7 +31,7 @@ func (s *State) rollBackTo(svc *Service, cmd *api.Command, req *api.RollbackRequ
 	}
 	passedEveryStage := svc.passedEveryStage(target)
 	f := svc.faultSince(target, bad)
-	if err := cmp.Or(s.checkReturns(svc, f), s.checkWayBack(svc, target, passedEveryStage)); err != nil {
+	if err := cmp.Or(s.checkNotJustReturnedTo(svc, target, bad), s.checkReturns(svc, f), s.checkWayBack(svc, target, passedEveryStage)); err != nil {
 		return nil, err
 	}
 
@@ -43,6 +43,20 @@ func (s *State) rollBackTo(svc *Service, cmd *api.Command, req *api.RollbackRequ
 	s.withdrawFault(svc, orderedWithdrawal(cmd, bad), f)
 	s.record(cmd.By, "rolled %s back to build %s, of rollout %s%s", svc.Name(), fleet.Short(target.Build), target.Rollout, suffix(": ", req.Reason))
 	return bad, nil
+}
+
+// checkNotJustReturnedTo refuses to go back to a release again, if a rollback has only just gone there and something has shipped since.
+func (s *State) checkNotJustReturnedTo(svc *Service, target *api.Release, bad *api.Rollout) error {
+	for _, undone := range s.justRolledBack(svc) {
+		if slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
+			inBetween := target.Sequence < undone.Release.Sequence && undone.Release.Sequence < r.Release.Sequence
+			return inBetween && r.StageIndex == 0 && r.Previous.GetSequence() == target.Sequence && !isUndone(r)
+		}) {
+			return reject(Conflict, "%s has just been rolled back to that release, and rollout %s may be the fix: "+
+				"to undo that on purpose, run `fleetwave rollback %[1]s --rollout %[2]s`", svc.Name(), bad.Id)
+		}
+	}
+	return nil
 }
 
 func (svc *Service) passedEveryStage(r *api.Release) bool {

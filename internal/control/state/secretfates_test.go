@@ -3,6 +3,7 @@ package state_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
@@ -12,6 +13,12 @@ func holdSecret(l *Log, id string) {
 	cmd := setSecret("main", id)
 	cmd.RollOut = false
 	l.Must(cmd)
+}
+
+func baking(l *Log, build string) string {
+	rollout := opened(l, build)
+	l.Must(reach(rollout, 0))
+	return rollout
 }
 
 func abortOrder(rollout string) *api.Command {
@@ -26,7 +33,12 @@ func TestHostsKeepTheSecretOfARolloutThatAnOperatorEnds(t *testing.T) {
 	} {
 		l := withPasswords(t)
 		holdSecret(l, "main-2")
-		l.Must(end(opened(l, "v2")))
+		l.Must(end(opened(l, "never healthy")))
+		if wantRunning(l, "v1/main-1"); l.Svc().DueChanges() != nil {
+			t.Error("a secret with which no host got healthy is due")
+		}
+		l.Time += time.Hour
+		l.Must(end(baking(l, "v2")))
 		wantRunning(l, "v1/main-2")
 		l.Must(rollbackBy(&api.RollbackRequest{Secret: "main"}))
 		wantRunning(l, "v1/main-1")
@@ -39,7 +51,7 @@ func TestASecretThatOnlyAnEarlyWaveHadGoesOnInWaves(t *testing.T) {
 		t.Fatal(err)
 	}
 	holdSecret(l, "main-2")
-	opened(l, "v2")
+	baking(l, "v2")
 	l.Must(rollback())
 	if wantRunning(l, "v1/main-1"); len(l.Svc().DueChanges()) != 1 {
 		t.Errorf("the changes are %v", l.Svc().Changes)
@@ -81,7 +93,9 @@ func TestANewSecretNeverReachesAHostThatAFileHasShutOut(t *testing.T) {
 		},
 		"the file is aborted": func(l *Log) {
 			l.Must(setSecret("main", "new"))
-			l.Must(abortOrder(opened(l, "v2")))
+			running := baking(l, "v2")
+			rejected(l, rollback(), "leaves out")
+			l.Must(abortOrder(running))
 			shipped(l, "v3")
 		},
 		"the file is rolled back": func(l *Log) {
@@ -170,5 +184,25 @@ func TestChangesThatFailTogetherAreListedAsToBeRetried(t *testing.T) {
 	}
 	if got := l.Svc().PendingSettings().RetriedRevisions; !slices.Equal(got, []uint32{l.Svc().SettingsRevision}) {
 		t.Errorf("the revisions %v are to be retried", got)
+	}
+}
+
+func TestARolloutBringsAReplacedFileOnlyIfItHasAllOfItsChanges(t *testing.T) {
+	l := withPasswords(t)
+	applyRun(l, true, mode("replaced"))
+	applyRun(l, true, mode("kept"))
+	kept := l.Svc().SettingsRevision
+	rollout := changed(l, func(run *api.Run) { run.Env["OTHER"] = "1" })
+	if got := l.Svc().Rollout(rollout).Revisions; !slices.Equal(got, []uint32{kept, kept + 1}) {
+		t.Errorf("it brings the revisions %v", got)
+	}
+}
+
+func TestNoFallbackHasAReplacedSecretThatTheStableReleaseDoesNotUse(t *testing.T) {
+	l := withPasswords(t)
+	applyRun(l, false, func(run *api.Run) { run.Overrides = nil })
+	shipped(l, "v2")
+	if l.Must(setSecret("b", "b-2")); l.Svc().Goal.Fallback != nil {
+		t.Errorf("hosts fall back to %v", l.Svc().Goal.Fallback)
 	}
 }

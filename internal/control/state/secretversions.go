@@ -135,11 +135,11 @@ func (svc *Service) shutsOut(run, given *api.Run, secret string) bool {
 	return fleet.GivesSecretToMore(run, newest, secret)
 }
 
-// keepSecretsOf follows an operator's end of a running rollout. If all hosts of its stage were given its secrets, they keep them.
-// Otherwise those go on by themselves, in waves: they have not been proven, and must not reach every host at once.
+// keepSecretsOf follows an operator's end of a running rollout. If its last wave has got healthy, hosts keep its secrets. If only an early one
+// has, those go on by themselves, in waves. If none has, they may be why, and wait as they did before.
 func (s *State) keepSecretsOf(svc *Service, r *api.Rollout) {
 	stage := svc.Stages[r.StageIndex]
-	if len(r.Waves) == 0 || len(stage.Good) == 0 {
+	if at(r.Waves, 0).GetReached() == nil || len(stage.Good) == 0 {
 		return
 	}
 	raised := func(older *api.Release) *api.Release {
@@ -148,7 +148,7 @@ func (s *State) keepSecretsOf(svc *Service, r *api.Rollout) {
 		}
 		return s.withNewestSecrets(svc, older, r.Release, nil)
 	}
-	if InLastWave(r) {
+	if healthyEverywhere(r) {
 		stage.Good[0] = raised(stage.Good[0])
 		for _, w := range stage.Waiting {
 			w.Release = raised(w.Release)
@@ -157,6 +157,8 @@ func (s *State) keepSecretsOf(svc *Service, r *api.Rollout) {
 	}
 	svc.stopHoldingSecretsOf(r.Release)
 }
+
+func healthyEverywhere(r *api.Rollout) bool { return OpenWave(r).GetReached() != nil && InLastWave(r) }
 
 // stopHoldingSecretsOf lets the waiting secrets that some hosts have had with a release go on to the others without a build.
 func (svc *Service) stopHoldingSecretsOf(r *api.Release) {
@@ -262,6 +264,12 @@ func (s *State) versionsToSwap(svc *Service, name string) (bad *api.SecretRef, p
 	}
 	if previous == nil {
 		return nil, nil, reject(Conflict, "no earlier version of secret %[2]s of %[1]s is kept"+remedy, svc.Name(), name)
+	}
+	for _, r := range s.justRolledBack(svc) {
+		if version := versionIn(r.Release.Run, name).GetVersion(); previous.Version < version && version < bad.Version {
+			return nil, nil, reject(Conflict, "version %[3]d of secret %[2]s has just been rolled back, and version %[4]d may be its fix"+remedy,
+				svc.Name(), name, version, bad.Version)
+		}
 	}
 	return bad, previous, nil
 }

@@ -14,6 +14,9 @@ import (
 // version of a secret. A new release has the stable release's settings with the waiting changes on top. A change that has been
 // rejected stays out until somebody makes it again.
 
+// maxContained limits the replaced files that one change stands for.
+const maxContained = 50
+
 // settingsDigest names one version of the settings.
 func settingsDigest(run *api.Run) string { return fleet.ReleaseID("", run) }
 
@@ -23,6 +26,11 @@ func sameSubject(a, b *api.SettingsChange) bool { return a.Secret.GetName() == b
 // enqueue adds a change. An earlier one with the same subject is forgotten, unless hosts have it, are getting it, or are to get it first.
 func (s *State) enqueue(svc *Service, cmd *api.Command, change *api.SettingsChange) {
 	change.Revision, change.Author, change.Made, change.Held = svc.SettingsRevision, cmd.By, s.data.Now, !cmd.RollOut
+	if old := svc.latestApplied(); change.Run != nil && old != nil && old.State == api.SettingsChange_STATE_WAITING && !svc.carrying(old) && !goesBefore(old, change) {
+		if kept, of := keptChanges(svc.Stable().GetRun(), old.Run, change.Run); kept == of {
+			change.Contains = newest(append(slices.Clone(old.Contains), old.Revision), maxContained)
+		}
+	}
 	svc.Changes = append(slices.DeleteFunc(svc.Changes, func(old *api.SettingsChange) bool {
 		return sameSubject(old, change) && old.State != api.SettingsChange_STATE_SHIPPED && !svc.carrying(old) && !goesBefore(old, change)
 	}), change)
@@ -214,7 +222,7 @@ func (svc *Service) PendingSettings() *api.PendingSettings {
 	for _, change := range svc.unheldChanges() {
 		pending.RollOut = pending.RollOut || !svc.carrying(change) && svc.alters(change)
 		if change.Rollout != "" && !svc.carrying(change) && svc.alters(change) {
-			pending.RetriedRevisions = append(pending.RetriedRevisions, change.Revision)
+			pending.RetriedRevisions = append(append(pending.RetriedRevisions, change.Contains...), change.Revision)
 		}
 		pending.DueRevision = max(pending.DueRevision, change.Revision)
 	}
@@ -272,7 +280,7 @@ func (svc *Service) revisionsIn(release *api.Release, changes []*api.SettingsCha
 			brought = versionIn(release.Run, change.Secret.Name).GetId() == change.Secret.Id
 		}
 		if brought {
-			revisions = append(revisions, change.Revision)
+			revisions = append(append(revisions, change.Contains...), change.Revision)
 		}
 	}
 	return revisions

@@ -128,3 +128,29 @@ func TestWhatARollbackThatNamesNothingIsTakenToMean(t *testing.T) {
 	l.Time += 2 * time.Minute
 	want("bob", fix)
 }
+
+func TestASecondApprovalDoesNotOpenTheNextGate(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	inStages(l, 3)
+	if err := applyChanged(l, func(spec *api.Service) { spec.Stages[1].Approval, spec.Stages[2].Approval = true, true }); err != nil {
+		t.Fatal(err)
+	}
+	shipped(l, "v2")
+	l.Must(approval(&api.ApproveRequest{}))
+	l.Must(succeed(entered(l, 1, l.Svc().Stable().Sequence), 3))
+	rejected(l, approval(&api.ApproveRequest{Build: BuildID("v2")}), "--stage s2")
+	l.Must(approval(&api.ApproveRequest{Stage: "s2"}))
+}
+
+func TestASecondRollbackToAReleaseOrOfASecretSparesTheFix(t *testing.T) {
+	for request, give := range map[*api.RollbackRequest]func(*Log, string) string{{To: BuildID("v1")}: shipped, {Secret: "main"}: rotated} {
+		l := withPasswords(t)
+		give(l, "bad")
+		l.Must(rollbackBy(request))
+		give(l, "fix")
+		rejected(l, rollbackBy(request), "has just been rolled back")
+		l.Time += 2 * time.Minute
+		l.Must(rollbackBy(request))
+	}
+}

@@ -1,0 +1,25 @@
+# OR61. The rollback of a narrower last wave brought the old secret back
+
+Found by a tester (a model), in "order-fixes".
+
+## How it showed
+
+A baking rollout had a new secret, for fewer hosts. Its rollback gave those the old value.
+
+## Cause
+
+The refusal of SE3 looked only at stable releases. Its remedy also failed while a later stage's rollout ran (OR66).
+
+## Fix
+
+It looks at a healthy last wave too, and the remedy begins with `abort` where that is needed.
+
+Still open: `abort` is never refused, so it does return those hosts to the old value.
+
+## Cost
+
+As for SE3.
+
+## Tests
+
+`state.TestANewSecretNeverReachesAHostThatAFileHasShutOut`, `state.TestALaterStagesVerdictLeavesTheFirstOnItsData`.
