@@ -16,7 +16,7 @@ It is refused, as in OR18. A rollout that changed only a user or a port can stil
 
 A later stage's verdict cannot be refused, so there a stage that has succeeded on the new folder returns to the old build and keeps that folder.
 
-Still open: if the rollout that moves the folder does not succeed, the hosts of its waves return to the former folder. What they wrote meanwhile stays in the new one.
+Still open: if the rollout that moves the folder does not succeed, the hosts of its waves return to the former folder. What they wrote meanwhile stays in the new one. A later stage's verdict also still takes a user or a port back (OR68).
 
 ## Cost
 

@@ -16,7 +16,7 @@ It compares each stored value, and each member of a list, with every earlier val
 
 ## Cost
 
-A service keeps 256 changes and not 64. Those that 0.3.0 has noted still guard whole sections.
+A service keeps 256 changes and not 64. Those that 0.3.0 has noted still guard whole sections. A controller of 0.3.0 that leads again during an upgrade does not recognise most of the newer ones (OR69).
 
 ## Tests
 

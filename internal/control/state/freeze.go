@@ -22,21 +22,23 @@ func withReason(reasons, reason string) string {
 	return reason + separator + fleet.Line(reasons, maxReasonsBytes)
 }
 
-func (svc *Service) addFreeze(reason string) {
+// addFreeze freezes the service, on an operator's order unless that is empty.
+func (svc *Service) addFreeze(operator, reason string) {
 	if svc.FrozenBecause == "" {
 		svc.FrozenBy = nil
 	}
 	svc.FrozenBecause = withReason(svc.FrozenBecause, reason)
+	if operator != "" && !slices.Contains(svc.FrozenBy, operator) {
+		svc.FrozenBy = newest(append(svc.FrozenBy, operator), maxFreezers)
+	}
 }
 
 func (s *State) freeze(svc *Service, by, reason string) error {
 	if reason == "" {
 		return reject(Invalid, "freezing a service needs a reason, for whoever wonders why nothing ships")
 	}
-	svc.addFreeze(by + ": " + reason)
-	if svc.Next = nil; !slices.Contains(svc.FrozenBy, by) {
-		svc.FrozenBy = newest(append(svc.FrozenBy, by), maxFreezers)
-	}
+	svc.addFreeze(by, by+": "+reason)
+	svc.Next = nil
 	if svc.Loss != nil {
 		svc.Loss.Froze = false
 	}

@@ -62,7 +62,8 @@ func (svc *Service) forgetOldRecords() {
 		}
 		i := slices.Index(svc.Changes, change) + 1
 		svc.Changes = slices.Concat(slices.DeleteFunc(svc.Changes[:i], func(c *api.SettingsChange) bool {
-			return sameSubject(c, change) && (old || cameBack(c))
+			overtaken := change.State == api.SettingsChange_STATE_SHIPPED && c.State == api.SettingsChange_STATE_WAITING && c.Rollout == ""
+			return sameSubject(c, change) && (old || overtaken || cameBack(c))
 		}), svc.Changes[i:])
 	}
 }

@@ -289,14 +289,14 @@ func (s *State) withdrawFault(svc *Service, w withdrawal, f fault) {
 
 	// A fault that got this far is one that the canaries and the first stage may not see, so a person must say when to go on.
 	if byOperator || anySuccess {
-		why := w.reason
+		operator, why := w.by, w.reason
 		if !byOperator {
-			why = fmt.Sprintf("rejected in stage %s: %s", w.bad.Stage, w.reason)
+			operator, why = "", fmt.Sprintf("rejected in stage %s: %s", w.bad.Stage, w.reason)
 		}
 		for _, round := range slices.Clone(svc.CanaryRounds) {
 			s.cancelRound(svc, round, fmt.Sprintf("rollout %s was %s", w.bad.Id, why))
 		}
-		svc.stopTrain(w.bad, why)
+		svc.stopTrain(w.bad, operator, why)
 		if newBuild {
 			svc.startFloor()
 		}

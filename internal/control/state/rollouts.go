@@ -489,10 +489,10 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 
 // stopTrain freezes a service that ships from a branch, so that the next train does not bring back what an operator has
 // just removed.
-// A service that is shipped by hand is frozen too if a gate would let the release in again.
-func (svc *Service) stopTrain(r *api.Rollout, reason string) {
+// A service that is shipped by hand is frozen too if a gate would let the release in again. The operator is empty for a verdict.
+func (svc *Service) stopTrain(r *api.Rollout, operator, reason string) {
 	if svc.Spec.Source != nil || r.StageIndex > 0 && r.Ending.GetCause() == api.Cause_CAUSE_ABORTED {
-		svc.addFreeze(fmt.Sprintf("rollout %s was %s", r.Id, reason))
+		svc.addFreeze(operator, fmt.Sprintf("rollout %s was %s", r.Id, reason))
 	}
 }
 
@@ -528,7 +528,7 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 			s.keepSecretsOf(svc, r)
 		}
 		if r.ChosenBecause != "" {
-			svc.stopTrain(r, reason)
+			svc.stopTrain(r, cmd.By, reason)
 		}
 		if r.ChosenBecause != "" && r.Release.Build != r.Previous.GetBuild() {
 			svc.startFloor()

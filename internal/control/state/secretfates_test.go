@@ -206,3 +206,17 @@ func TestNoFallbackHasAReplacedSecretThatTheStableReleaseDoesNotUse(t *testing.T
 		t.Errorf("hosts fall back to %v", l.Svc().Goal.Fallback)
 	}
 }
+
+func TestAChangeIsForgottenOnceAHeldOneHasSucceededInItsPlace(t *testing.T) {
+	l := withPasswords(t)
+	applyRun(l, true, mode("typo"))
+	l.Must(setSecret("main", "typo"))
+	applyRun(l, false, mode("right"))
+	holdSecret(l, "right")
+	shipped(l, "v2")
+	l.Must(rollback())
+	l.Must(rollbackBy(&api.RollbackRequest{Secret: "main"}))
+	if due := l.Svc().DueChanges(); due != nil {
+		t.Errorf("%v are due", due)
+	}
+}

@@ -50,3 +50,18 @@ func TestARollbackIsMendedOnlyByWhatComesAfterIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAThawDoesNotEndTheFreezeOfAColleaguesRollbackUnasked(t *testing.T) {
+	for _, end := range []func(string) *api.Command{abortOrder, func(string) *api.Command { return rollback() }} {
+		l := New(t, 1, nil)
+		shipCommit(l, "good")
+		l.Merge("bad")
+		l.Built("bad")
+		running := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: l.Svc().CommitByID("bad").Seq, Because: "it is next"}}}).Rollout
+		order := freezeOf("a migration")
+		order.By = "bob"
+		l.Must(order)
+		l.Must(end(running))
+		rejected(l, thawOf(false), "several operators")
+	}
+}

@@ -179,7 +179,7 @@ func TestALeaderThatEncodesTheSameGoalAndEndingDifferentlyIsNotRefused(t *testin
 
 	w, epoch := statelog.NewWriter(r), r.State().Services()[0].Goal.Epoch
 	must(0, r.Apply(decide(t, w, freeze("second")).Batch))
-	if svc := r.State().Services()[0]; svc.FrozenBecause != "ann: second" || svc.Goal.Epoch != epoch {
+	if svc := r.State().Services()[0]; svc.FrozenBecause != "ann: second; and ann: first" || svc.Goal.Epoch != epoch {
 		t.Errorf("the replica has %v", svc.ServiceRecord)
 	}
 }

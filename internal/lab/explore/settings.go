@@ -173,13 +173,16 @@ func (c *checker) checkChanges(r *api.Rollout) {
 		return
 	}
 	svc := c.w.service()
-	for _, mark := range newMarks(r) {
-		succeeded := slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
+	succeeded := func(mark string) bool {
+		return slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
 			return r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && slices.Contains(marksOf(r.Release.Run), mark)
 		})
-		goesFirst := c.changes[mark].dueFirst && (r.Release.Build == r.Previous.GetBuild() || c.changes[marksOf(svc.Spec.Run)[0]].undone)
+	}
+	newest := marksOf(svc.Spec.Run)[0]
+	for _, mark := range newMarks(r) {
+		goesFirst := c.changes[mark].dueFirst && !succeeded(newest) && (r.Release.Build == r.Previous.GetBuild() || c.changes[newest].undone)
 		switch known := c.changes[mark]; {
-		case !succeeded && !goesFirst && !slices.Contains(marksOf(svc.Spec.Run), mark):
+		case !succeeded(mark) && !goesFirst && !slices.Contains(marksOf(svc.Spec.Run), mark):
 			c.w.violate("P5", "rollout %s brings the settings %s, which were replaced before they had succeeded", r.Id, mark)
 		case known.rejected:
 			c.w.violate("P5", "rollout %s brings back the settings %s, which were rejected and have not been made again", r.Id, mark)
