@@ -198,7 +198,8 @@ func TestThePackageUnderARealSystemd(t *testing.T) {
 		t.Errorf("the agent's arguments are %s", args)
 	}
 	// Enrolment lets this mistake pass, since the host has enrolled already.
-	expectFailure(t, m.command(join("agent", "--any-host", agent, "--listen 127.0.0.1:-1")), "invalid port")
+	mistaken := strings.Replace(join("agent", "--any-host", agent, ""), "--listen "+agent, "--listen 127.0.0.1:-1", 1)
+	expectFailure(t, m.command(mistaken), "invalid port")
 	m.do("%s", join("agent", "--any-host", agent, ""))
 
 	t.Log("ship")
