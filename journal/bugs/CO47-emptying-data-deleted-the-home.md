@@ -6,7 +6,7 @@
 
 **Cause.** Homes were inside `--data`.
 
-**Fix.** That of [HO23](HO23-services-swapped-users.md). If the identity folder is a mount point, or an existing home would have to cross disks, it is still inside.
+**Fix.** That of [HO23](HO23-services-swapped-users.md). If the identity folder is a mount point, or a large home would have to cross disks, it is still inside.
 
 **Cost.** That of HO23.
 

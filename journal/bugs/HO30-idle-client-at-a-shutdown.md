@@ -6,7 +6,7 @@
 
 **Cause.** The wait for clients grew with the drain, and the wait for that did not.
 
-**Fix.** Where nothing can serve until the program has exited, and at a shutdown of one with data, clients put off the signal for 15 s at most. Others get it within five minutes of a shutdown. `drain` no longer gives up.
+**Fix.** Where nothing can serve until the program has exited, and at a shutdown of one with data, clients put off the signal for 15 s at most. Others get it within five minutes of a shutdown. So does a `start-first` program behind the `http` front: the first version cut a request of 100 s there, which `TestThePackageUnderARealSystemd` showed. `drain` no longer gives up.
 
 **Cost.** There a request has 15 s until the signal and 30 s in all, however long `drain` is.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Homes moved only with no program running.
 
-**Fix.** The folder is exchanged for a link in one step, which a running program does not notice. The agent does so as it starts. A home that would have to cross disks still stays, and is lost with `--data`.
+**Fix.** The folder is exchanged for a link in one step, which a running program does not notice. The agent does so as it starts. For a home that must cross disks, see [HO58](HO58-home-on-another-disk.md).
 
 **Cost.** None.
 

@@ -58,8 +58,11 @@ func (p *program) takeOver(dir string, owner uint32) error {
 	last := owner
 	recorded, _ := os.ReadFile(file)
 	_, _ = fmt.Sscan(string(recorded), &last)
-	switch c := p.template.Container; {
-	case owner == user && last == user:
+	c := p.template.Container
+	// Where no user has been noted, an earlier image may have run as any of the service's.
+	unknown := len(recorded) == 0 && c != nil && c.FirstID != 0
+	switch {
+	case owner == user && last == user && !unknown:
 	case c != nil && user == c.FirstID && volume.SameBlock(owner, user):
 		// The container's root can read them all, and many entry points give the folder to another of the image's users.
 	case file == "" && !volume.SameBlock(owner, user) && !volume.IsEmpty(dir):

@@ -71,7 +71,8 @@ func TestTheFilesOfEveryFormerUserAreHandedOver(t *testing.T) {
 	file := filepath.Join(dir, "orders")
 	// Each program leaves the file to some user, and the next must find that it has one.
 	for _, step := range []struct{ user, finds, leaves uint32 }{
-		{root + 999, 0, root + 999}, {root, root + 999, root}, {root + 999, root + 999, root + 5}, {1, 1, 1},
+		{root + 999, 0, root + 999}, {root, root + 999, root}, {root + 999, root + 999, root + 7},
+		{root + 999, root + 999, root + 5}, {1, 1, 1},
 	} {
 		p := newProgram(&api.StartProgram{DataDir: dir, DataUserFile: userFile}, 0)
 		p.template = spec{User: &syscall.Credential{Uid: step.user, Gid: step.user}, Container: &containerSpec{}, filledIn: map[string]string{}}
@@ -87,5 +88,8 @@ func TestTheFilesOfEveryFormerUserAreHandedOver(t *testing.T) {
 		}
 		_ = os.WriteFile(file, nil, 0o600)
 		_ = os.Chown(file, int(step.leaves), -1)
+		if step.leaves == root+7 {
+			_ = os.Remove(userFile) // as if an earlier version had run this program
+		}
 	}
 }

@@ -33,7 +33,7 @@ const hurriedExit = 5 * time.Second
 const (
 	// shortPatience is for a program that keeps something, if nothing can serve until it has exited.
 	shortPatience = fleet.DefaultDrain / 2
-	// shutdownPatience is for any other, when the host is being drained.
+	// shutdownPatience is for any other, and for the requests of the http front, when the host is being drained.
 	shutdownPatience = 5 * time.Minute
 )
 

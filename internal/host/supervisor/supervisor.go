@@ -459,7 +459,7 @@ func (s *supervisor) shutDown() {
 	}
 	for _, p := range slices.Clone(s.programs) {
 		s.stop(p)
-		if p.isStateful() {
+		if p.isStateful() && p.run.GetFront() != api.Run_FRONT_HTTP { // That front waits for no idle client.
 			p.hurryClients(shortPatience)
 		} else {
 			p.hurryClients(shutdownPatience)

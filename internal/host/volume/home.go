@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 
@@ -33,6 +34,9 @@ func (k *Keeper) findHome(id uint32, idle bool) string {
 	case isDir(inData):
 		if idle || k.programsReachHomes() {
 			moveBehindLink(inData, home)
+		}
+		if idle && isDir(inData) {
+			moveAcrossDisks(inData, home)
 		}
 	default:
 		if former, _ := os.Readlink(inData); isDir(former) {
@@ -87,6 +91,27 @@ func moveBehindLink(from, to string) {
 		_ = os.Remove(to)
 	}
 	_ = atomicfile.SyncDir(filepath.Dir(to))
+}
+
+// maxCopiedHome bounds the delay of a start, and the room that a home takes from the identity's disk unasked.
+const maxCopiedHome = 256 << 20
+
+// moveAcrossDisks moves a home that no program is using. It leaves it where it is if it is large, or anything fails.
+func moveAcrossDisks(from, to string) {
+	var size int64
+	usage, _ := exec.Command("du", "-sk", from).Output()
+	if _, err := fmt.Sscan(string(usage), &size); err != nil || size<<10 > maxCopiedHome {
+		return
+	}
+	partial, former := to+".partial", from+".former"
+	_ = os.RemoveAll(partial)
+	defer os.RemoveAll(partial)
+	if exec.Command("cp", "-a", from, partial).Run() != nil || exec.Command("sync", "-f", partial).Run() != nil || move(partial, to) != nil {
+		return
+	}
+	if os.Rename(from, former) == nil {
+		_ = os.RemoveAll(former)
+	}
 }
 
 // caches are the folders of a home in which tools put what they can make again.

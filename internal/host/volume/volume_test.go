@@ -244,3 +244,18 @@ func TestAHomeLeavesTheDataFolderWhileItsProgramRuns(t *testing.T) {
 		t.Error("the next program has lost it")
 	}
 }
+
+func TestAHomeLeavesADataFolderOnAnotherDisk(t *testing.T) {
+	needRoot(t)
+	k := newKeeper(t)
+	runtime.LockOSThread() // The thread ends with the test, and takes the mounts with it.
+	do(t, unix.Unshare(unix.CLONE_NEWNS))
+	do(t, unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""), unix.Mount("tmpfs", k.DataDir, "tmpfs", 0, ""))
+	id, err := ClaimIDs(UsersDir(k.DataDir), "db")
+	do(t, err, os.Chown(writeOrders(t, HomeIn(UsersDir(k.DataDir), id))+"/orders", int(id), int(id)))
+	found, err := k.Find("db", &api.Run{}, true)
+	do(t, err, unix.Unmount(k.DataDir, 0))
+	if info, err := os.Stat(found.Home + "/orders"); err != nil || ownerOf(info) != id {
+		t.Errorf("the file is %v: %v", info, err)
+	}
+}
