@@ -55,7 +55,11 @@ func unpack(t *testing.T, fixture string) (dir string, controllers []string) {
 	return dir, must(filepath.Glob(dir + "/fleet/data/controller-*"))
 }
 
-func fixtures() []string { return must(filepath.Glob("../cmd/fleetwave/testdata/released/*.tar.zst")) }
+// fixtures are those of the releases whose controllers have format 2.
+func fixtures() []string {
+	const dir = "../cmd/fleetwave/testdata/released/"
+	return []string{dir + "0.1.0.tar.zst", dir + "0.2.0.tar.zst"}
+}
 
 type storedLog struct {
 	snapshot []byte

@@ -153,7 +153,7 @@ func TestControllersWithDifferentRulesShareOneLog(t *testing.T) {
 	f.Do(t, "freeze", "s", "--reason", "again")
 	for _, n := range all {
 		f.run(f.later, n)
-		if because := f.service().FrozenBecause; n != all[2] && !strings.HasSuffix(because, "again") {
+		if because := f.service().FrozenBecause; n != all[2] && because != "admin: again; and admin: sound, by the later rules" {
 			t.Errorf("with %s upgraded, it is frozen because %q", n.Name, because)
 		}
 	}
