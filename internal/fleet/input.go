@@ -61,7 +61,7 @@ func CheckInput(s *api.Service) error {
 	return errors.Join(problems...)
 }
 
-// CheckSelector refuses labels that no node can have. The empty value selects the nodes that lack the label.
+// CheckSelector refuses labels that no node can have. An empty value would select every node that lacks the label.
 func CheckSelector(what string, s *api.Selector) error {
 	var problems []error
 	for _, key := range slices.Sorted(maps.Keys(s.GetLabels())) {
@@ -70,9 +70,7 @@ func CheckSelector(what string, s *api.Selector) error {
 			problems = append(problems, fmt.Errorf("%s cannot match: the label %q has no value", what, key))
 		}
 		for _, value := range s.Labels[key].GetAnyOf() {
-			if value != "" {
-				problems = append(problems, CheckName(what+" cannot match: the value", value))
-			}
+			problems = append(problems, CheckName(what+" cannot match: the value", value))
 		}
 	}
 	return errors.Join(problems...)

@@ -8,6 +8,6 @@
 
 **Fix.** A file's first service always has K, and each order carries a digest of the whole file.
 
-**Cost.** An `apply` of several services that is repeated across an upgrade of the command is not known as a repeat. Controllers of 0.3.0 ignore the digest.
+**Cost.** Controllers of 0.3.0 ignore the digest.
 
 **Test.** cmd/fleetwave/testdata/first-answers.txtar

@@ -26,6 +26,7 @@ func TestARequestThatWouldBeMisreadIsRefused(t *testing.T) {
 		{"Rollback", "json", `{"service": "web", "secret": ""}`, "secret is empty"},
 		{"Approve", "json", `{"service": "web", "build": ""}`, "build is empty"},
 		{"CreateToken", "json", `{"role": "ROLE_ADMIN", "name": ""}`, "name is empty"},
+		{"CreateToken", "json", `{"role": "ROLE_DEPLOY", "services": null}`, "services is empty"},
 		{"Publish", "json", `{"failure": "` + strings.Repeat("x", fleet.MaxSmallRequestBytes) + `"}`, "larger"},
 	} {
 		request := httptest.NewRequest(http.MethodPost, "/fleetwave.v1.Control/"+c.call, strings.NewReader(c.body))

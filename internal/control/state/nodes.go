@@ -232,6 +232,9 @@ func (s *State) changeNode(by string, change *api.ChangeNodeRequest) error {
 }
 
 func (s *State) setLimits(by string, limits *api.Limits) error {
+	if err := fleet.CheckCapsNamed(limits); err != nil {
+		return reject(Invalid, "%v", err)
+	}
 	limits = fleet.ChangeCaps(s.data.MemberList.GetLimits(), limits)
 	rates := []float64{limits.GetHostMbit(), limits.GetWanMbit()}
 	for _, link := range limits.GetWanOverrides() {

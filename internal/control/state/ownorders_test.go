@@ -19,6 +19,9 @@ func TestAnOrderChangesOnlyTheCapsThatItNames(t *testing.T) {
 	} {
 		l.Must(&api.Command{Kind: &api.Command_SetLimits{SetLimits: order}})
 	}
+	for _, order := range []*api.Limits{{Only: []string{"hots"}}, {WanOverrides: links, Only: []string{"host"}}} {
+		rejected(l, &api.Command{Kind: &api.Command_SetLimits{SetLimits: order}}, "only")
+	}
 	if got := l.MemberList().Limits; !proto.Equal(got, &api.Limits{HostMbit: 100, WanMbit: 50, WanOverrides: links[1:]}) {
 		t.Errorf("the caps are %v", got)
 	}

@@ -147,7 +147,8 @@ func (s *State) AnswerTo(cmd *api.Command) *api.OrderReceipt {
 
 // describeOrder names an order in a few words, such as "start rollout, for search".
 func describeOrder(cmd *api.Command) string {
-	return fleet.Line(strings.ReplaceAll(string(kindOf(cmd).Name()), "_", " ")+suffix(", for ", cmd.Service), maxOrderNameBytes)
+	service := cmp.Or(cmd.Service, cmd.GetSetSecret().GetService(), cmd.GetDeleteSecret().GetService())
+	return fleet.Line(strings.ReplaceAll(string(kindOf(cmd).Name()), "_", " ")+suffix(", for ", service), maxOrderNameBytes)
 }
 
 // keepReceipt stores an order's result under its key. Rejections are stored too, so that a delayed copy of a rejected

@@ -93,3 +93,13 @@ func TestAnotherAuthorRepeatsAnOrderOnlyWithItsReason(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherAuthorMayUseAKeyForAnotherServicesSecret(t *testing.T) {
+	l := New(t, 3, nil)
+	l.Do(keyedOrder(t, `set_secret {service: "a" name: "x"}`))
+	other := keyedOrder(t, `set_secret {service: "b" name: "x"}`)
+	other.By = "bob"
+	if result, answered := l.Answered(other); answered {
+		t.Errorf("it gets %v", result)
+	}
+}

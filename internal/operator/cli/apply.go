@@ -36,11 +36,20 @@ func (a *app) applyCommand() *cobra.Command {
 			return usageError("--if-version is about one service, and %s has several", args[0])
 		}
 		// Each service is an order of its own. So all that can be checked is checked before the first is given.
+		digest := groupDigest(services)
+		if len(services) > 1 {
+			// Version 0.3.0 has left receipts with no digest, and with the name in the first service's key too.
+			if used, err := a.keyIsUsed(ctx, key+"/"+services[0].Name, services[0].Name); err != nil {
+				return err
+			} else if used {
+				digest = nil
+			}
+		}
 		applications := make([]application, len(services))
 		for i, service := range services {
 			// The first has the command's own key, so that a used key is noticed however many services the file has.
 			ownKey := key
-			if i > 0 {
+			if i > 0 || len(services) > 1 && digest == nil {
 				ownKey += "/" + service.Name
 			}
 			if used, err := a.keyIsUsed(ctx, ownKey, service.Name); err != nil {
@@ -56,7 +65,6 @@ func (a *app) applyCommand() *cobra.Command {
 			}
 			applications[i].key = ownKey
 		}
-		digest := groupDigest(services)
 		for i, next := range applications {
 			request := &api.ApplyServiceRequest{
 				Key: next.key, Service: next.service, Retry: retry, RollOut: !hold, KeepOthersChanges: !takeBack, GroupDigest: digest,

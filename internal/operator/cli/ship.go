@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -52,12 +53,17 @@ func (a *app) ship(ctx context.Context, request *api.StartRolloutRequest, args [
 	var (
 		rollout     *api.Rollout
 		publication *publish.Publication
+		before      []*api.Rollout
 	)
 	repeated, err := a.keyIsUsed(ctx, request.Key, "")
 	if err != nil {
 		return err
 	}
 	if request.Build == "" && request.Commit == "" {
+		// Registering explains any other failure better.
+		if before, err = a.recentRollouts(ctx, request.Service); connect.CodeOf(err) == connect.CodeUnavailable {
+			return refusedError(err)
+		}
 		defer program.cleanUp()
 		if publication, err = a.register(ctx, a.client, request.Service, args, program, view); err != nil {
 			return err
@@ -67,7 +73,9 @@ func (a *app) ship(ctx context.Context, request *api.StartRolloutRequest, args [
 	switch {
 	case repeated:
 	case publication != nil:
-		err = publication.Upload(ctx, view.uploading)
+		if err = publication.Upload(ctx, view.uploading); err == nil {
+			err = a.checkNoLaterOrder(ctx, request, before)
+		}
 	case request.Build != "":
 		err = a.checkStored(ctx, request.Build)
 	}

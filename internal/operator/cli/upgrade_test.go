@@ -97,6 +97,10 @@ func (b *orderBook) RegisterBuild(context.Context, *api.RegisterBuildRequest) (*
 	return &api.RegisterBuildResponse{Stores: []*api.Node{b.store}}, nil
 }
 
+func (*orderBook) ListRollouts(context.Context, *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error) {
+	return new(api.ListRolloutsResponse), nil
+}
+
 func (*orderBook) GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error) {
 	return new(api.Build), nil
 }

@@ -28,6 +28,7 @@ func TestWhatWouldBeDroppedOrMisreadIsRefused(t *testing.T) {
 		`run: {command: a, health: {command: " "}}`:                        "run.health.command is empty",
 		run + "notify: http://a/x, http://b/y":                             "not one URL",
 		env(`EMPTY: ""`):                                                   "",
+		run + `hosts: {tier: ""}`:                                          "hosts cannot match",
 		env("PORT: 3000"):                                                  "Fleetwave sets itself",
 		env("PORT: {secret: port}"):                                        "Fleetwave sets itself",
 		env("FLEETWAVE_REGION: europe"):                                    "Fleetwave sets itself",

@@ -29,18 +29,18 @@ func (strictJSON) Unmarshal(text []byte, message any) error {
 		return err
 	}
 	switch message.(type) {
-	case *api.RollbackRequest, *api.ApproveRequest, *api.CreateTokenRequest: // These do more for each field that is left out.
+	case *api.RollbackRequest, *api.ApproveRequest, *api.CreateTokenRequest, *api.SetLimitsRequest: // These do more for each field that is left out.
 		return checkNothingEmpty(text)
 	}
 	return nil
 }
 
-// checkNothingEmpty refuses a field that was given as empty text, which protobuf takes for one that was left out.
+// checkNothingEmpty refuses a field that was given as empty text or null, which protobuf takes for one that was left out.
 func checkNothingEmpty(text []byte) error {
 	var fields map[string]any
 	err := json.Unmarshal(text, &fields)
 	for name, value := range fields {
-		if value == "" && name != "reason" {
+		if (value == "" || value == nil) && name != "reason" {
 			return fmt.Errorf("%s is empty: give it a value, or leave it out", name)
 		}
 	}

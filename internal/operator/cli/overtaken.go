@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// rolloutsCompared is how many of a service's rollouts are compared before and after an upload.
+const rolloutsCompared = 50
+
+func (a *app) recentRollouts(ctx context.Context, service string) ([]*api.Rollout, error) {
+	list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: service, Limit: rolloutsCompared})
+	return list.GetRollouts(), err
+}
+
+// checkNoLaterOrder fails if an operator has shipped or withdrawn a release since the rollouts were read before the upload. This
+// order is then the older one, and would undo that.
+func (a *app) checkNoLaterOrder(ctx context.Context, request *api.StartRolloutRequest, before []*api.Rollout) error {
+	after, err := a.recentRollouts(ctx, request.Service)
+	if err != nil {
+		return err
+	}
+	later := laterOrder(before, after, request.Build)
+	if later == "" {
+		return nil
+	}
+	if used, _ := a.keyIsUsed(ctx, request.Key, ""); used { // Another run of this command came first.
+		return nil
+	}
+	return fmt.Errorf("during the upload %s, and this would undo that: if it is still wanted, run the command again", later)
+}
+
+func laterOrder(before, after []*api.Rollout, build string) string {
+	for _, r := range after {
+		i := slices.IndexFunc(before, func(old *api.Rollout) bool { return old.Id == r.Id })
+		byOperator := fleet.CheckName("", r.Withdrawal.GetOrderedBy()) == nil // A verdict is described in several words.
+		switch {
+		case i < 0 && r.ChosenBecause == "" && !r.SettingsOnly && r.Release.GetBuild() != build:
+			return fmt.Sprintf("%s shipped %s", r.OrderedBy, describeRelease(r.Release))
+		case byOperator && (i < 0 || before[i].Withdrawal == nil):
+			return fmt.Sprintf("%s rolled back rollout %s", r.Withdrawal.OrderedBy, r.Id)
+		}
+	}
+	return ""
+}

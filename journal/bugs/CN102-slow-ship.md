@@ -1,0 +1,13 @@
+# CN102: a slow `ship` undid a later one
+
+**Found by** a tester (a model), in "input-fixes".
+
+**How it showed.** A fix was shipped, or a rollback given, during an upload. The older build then went out over it.
+
+**Cause.** Since the fix for BY1, orders came in the order in which their uploads ended.
+
+**Fix.** `ship` reads the service's rollouts before and after its upload, and orders nothing if an operator has shipped or withdrawn one. A condition in the order would be exact, but controllers of 0.3.0 would refuse every `ship`.
+
+**Cost.** Two more reads. An order that is committed between the second and the start is not seen.
+
+**Test.** cmd/fleetwave/testdata/slow-ship.txtar
