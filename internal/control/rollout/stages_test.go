@@ -420,4 +420,20 @@ func TestAnIgnoredHostStaysInTheStageWhoseRolloutMayCountItAgain(t *testing.T) {
 	if ending := r.ending(next); ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
 		t.Error(ending)
 	}
+
+	// A move to an earlier stage is allowed, and waits for the rollout's end.
+	away = r.hosts[8]
+	away.dead = true
+	r.runFor(70 * time.Second)
+	r.Must(approve("v2"))
+	r.runUntil("the later stage's rollout", func() bool { return r.Svc().Running() != nil })
+	next = r.Svc().Running()
+	r.Must(label(away, "early"))
+	if r.runFor(5 * time.Second); next.IgnoredHosts == nil || !r.HostsIn(r.Svc(), 1).Contains(away.Number) {
+		t.Error("the ignored host has left the stage whose rollout may count it again")
+	}
+	away.dead = false
+	if ending := r.ending(next); ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
+		t.Error(ending)
+	}
 }
