@@ -2,7 +2,6 @@ package supervisor
 
 import (
 	"context"
-	"maps"
 	"time"
 	"unsafe"
 
@@ -43,16 +42,34 @@ func (p *program) cutOffClients(limit time.Duration) {
 	}
 }
 
-// connections returns those that the program has accepted on its ports.
+// connections returns those that the program has accepted on its ports, but not from its own processes, which may be saving that way.
 func (p *program) connections() map[string]openSocket {
 	ports, sockets := p.fixedPorts(), map[string]bool{}
 	for _, port := range p.ports() {
 		ports = append(ports, port.number)
 	}
+	pids := p.process.container.Processes()
 	for _, port := range ports {
-		names, _ := socketsOn(port, connected)
-		maps.Copy(sockets, names)
+		accepted, _ := listSockets(port, connected)
+		own := p.ownCallersOf(port)
+		for _, socket := range accepted {
+			if !own[socket.peerPort()] {
+				sockets[socket.name()] = true
+			}
+		}
 	}
-	held, _ := findHeld(p.process.container.Processes(), sockets)
+	held, _ := findHeld(pids, sockets)
 	return held
+}
+
+// ownCallersOf returns the ports from which the program's processes have connected to a port.
+func (p *program) ownCallersOf(port int) map[int]bool {
+	callers, own := socketsTo(port), map[int]bool{}
+	held, _ := findHeld(p.process.container.Processes(), namesOf(callers))
+	for _, caller := range callers {
+		if _, isOwn := held[caller.name()]; isOwn {
+			own[caller.port] = true
+		}
+	}
+	return own
 }

@@ -41,6 +41,8 @@ type tcpSocket struct {
 // name is what the socket is called in /proc/PID/fd.
 func (s tcpSocket) name() string { return fmt.Sprintf("socket:[%d]", s.inode) }
 
+func (s tcpSocket) peerPort() int { return int(binary.BigEndian.Uint16([]byte(s.ends[2:]))) }
+
 func namesOf(sockets []tcpSocket) map[string]bool {
 	names := map[string]bool{}
 	for _, socket := range sockets {
@@ -79,8 +81,26 @@ func listSockets(port int, states uint32) ([]tcpSocket, error) {
 }
 
 func describeSockets(family uint8, port int, states uint32) ([][]byte, error) {
+	return dumpSockets(socketQuery(family, states, port, nowhere))
+}
+
+// socketsTo returns this host's sockets whose peer has a port.
+func socketsTo(port int) (sockets []tcpSocket) {
+	const open = anyState &^ listening &^ (1 << unix.BPF_TCP_TIME_WAIT)
+	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+		answers, _ := dumpSockets(socketQuery(family, open, 0, netip.AddrPortFrom(nowhere.Addr(), uint16(port))))
+		for _, answer := range answers {
+			if socket := parseSocket(answer); socket.peerPort() == port {
+				sockets = append(sockets, socket)
+			}
+		}
+	}
+	return sockets
+}
+
+func dumpSockets(query []byte) ([][]byte, error) {
 	request := nl.NewNetlinkRequest(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP)
-	request.RawData = socketQuery(family, states, port, nowhere)
+	request.RawData = query
 	return request.Execute(unix.NETLINK_SOCK_DIAG, unix.SOCK_DIAG_BY_FAMILY)
 }
 

@@ -141,3 +141,20 @@ func TestAStatedStopSignalOutranksTheImages(t *testing.T) {
 		}
 	}
 }
+
+func TestAProgramsOwnConnectionToItsPortIsNotCutOff(t *testing.T) {
+	r := newDataRig(t, api.Run_FRONT_TCP)
+	const savesThroughItsPort = `trap '' TERM; "$@" & until [ -e connect ]; do sleep 0.01; done; exec 3<>/dev/tcp/127.0.0.1/$PORT
+		printf 'GET / HTTP/1.1\r\nHost: a\r\n\r\n' >&3; read -r _ <&3; echo connected; until [ -e go ]; do sleep 0.01; done
+		(printf 'GET / HTTP/1.0\r\n\r\n' >&3); echo "answers: $(grep -c 'HTTP/1.0 200' <&3)."; wait`
+	p := r.serve(append([]string{"bash", "-c", savesThroughItsPort, "bash"}, supervisortest.Command("v1", supervisortest.IgnoresSIGTERM)...))
+	r.touch("connect")
+	r.awaitLog("connected")
+	r.setDrain(p.Id, &api.Drain{Ms: 100})
+	r.stop(p.Id)
+	supervisortest.Eventually(r, "it is waited for", func() bool { return r.program(p.Id).GetOverdue() })
+	r.touch("go")
+	if r.awaitLog("answers: "); !strings.Contains(r.log(), "answers: 1.") {
+		t.Errorf("the log has:\n%s", r.log())
+	}
+}
