@@ -5766,9 +5766,11 @@ type Commit struct {
 	// Only in a builder's report: the held commits that have left the branch, and whose change this commit brings back.
 	Restores []string `protobuf:"bytes,760,rep,name=restores,proto3" json:"restores,omitempty"`
 	// The commits without which an operator has let it ship, despite its Depends-On trailers.
-	FreedFrom     []string `protobuf:"bytes,761,rep,name=freed_from,json=freedFrom,proto3" json:"freed_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FreedFrom []string `protobuf:"bytes,761,rep,name=freed_from,json=freedFrom,proto3" json:"freed_from,omitempty"`
+	// It has inherited a hold in a force push, and may also have the change of a live commit. So nothing overtakes it.
+	MayHaveLiveChange bool `protobuf:"varint,762,opt,name=may_have_live_change,json=mayHaveLiveChange,proto3" json:"may_have_live_change,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -6102,6 +6104,13 @@ func (x *Commit) GetFreedFrom() []string {
 		return x.FreedFrom
 	}
 	return nil
+}
+
+func (x *Commit) GetMayHaveLiveChange() bool {
+	if x != nil {
+		return x.MayHaveLiveChange
+	}
+	return false
 }
 
 // A Tree is a position on a branch, less some commits.
@@ -7313,7 +7322,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04pair\x18\v \x01(\bB\x02\x18\x01R\x04pair\x12'\n" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
-	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\x88\f\n" +
+	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xba\f\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -7364,7 +7373,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\bin_order\x18\x8c\x04 \x01(\bR\ainOrder\x12\x1b\n" +
 	"\brestores\x18\xf8\x05 \x03(\tR\brestores\x12\x1e\n" +
 	"\n" +
-	"freed_from\x18\xf9\x05 \x03(\tR\tfreedFrom\"8\n" +
+	"freed_from\x18\xf9\x05 \x03(\tR\tfreedFrom\x120\n" +
+	"\x14may_have_live_change\x18\xfa\x05 \x01(\bR\x11mayHaveLiveChange\"8\n" +
 	"\x04Tree\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\tR\awithout\"\x9b\x05\n" +

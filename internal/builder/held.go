@@ -3,6 +3,7 @@ package builder
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -17,6 +18,9 @@ func (m *mirror) noteRestored(ctx context.Context, held []*api.Change, c commit,
 		if has && before != "" {
 			had, err = m.hasChange(ctx, before, change)
 		}
+		if err == nil && !has && before != "" && change.Before != "" {
+			has, err = m.restoresFile(ctx, &api.Change{Before: before, Commit: c.Id}, change)
+		}
 		if err != nil {
 			return err
 		} else if has && !had {
@@ -24,6 +28,15 @@ func (m *mirror) noteRestored(ctx context.Context, held []*api.Change, c commit,
 		}
 	}
 	return nil
+}
+
+// restoresFile reports whether a change leaves one of its files just as a held change did, as when that has been split.
+func (m *mirror) restoresFile(ctx context.Context, change, held *api.Change) (bool, error) {
+	own, err1 := m.changedFiles(ctx, nil, change.Before, change.Commit)
+	theirs, err2 := m.changedFiles(ctx, nil, held.Before, held.Commit)
+	different, err3 := m.changedFiles(ctx, nil, held.Commit, change.Commit)
+	isHeld, differs := setOf(theirs), setOf(different)
+	return slices.ContainsFunc(own, func(file string) bool { return isHeld[file] && !differs[file] }), errors.Join(err1, err2, err3)
 }
 
 // hasChange reports whether a commit descends from a change, or has files to which the change would add nothing.

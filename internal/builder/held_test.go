@@ -66,3 +66,16 @@ func TestTheFirstKnownCommitCanBeLeftOut(t *testing.T) {
 		t.Errorf("the tree lacks %v (%v)", lacks, err)
 	}
 }
+
+func TestPartOfAHeldChangeIsRecognised(t *testing.T) {
+	w := newRevertWorld(t)
+	before, part := w.change("b.txt", "before"), w.change("c.txt", "code")
+	held := &api.Change{Before: before, Commit: w.change("d.txt", "notes")}
+	m, c := w.mirror(w.builder(Config{})), commit{Commit: &api.Commit{Id: part}}
+	if err := m.obtain(t.Context(), w.service.Source, held.Commit); err != nil {
+		t.Fatal(err)
+	}
+	if err := m.noteRestored(t.Context(), []*api.Change{held}, c, before); err != nil || len(c.Restores) != 1 {
+		t.Errorf("it restores %v (%v)", c.Restores, err)
+	}
+}

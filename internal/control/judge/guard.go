@@ -22,8 +22,8 @@ func (w *walk) guard(c *api.Commit) api.Hold_Guard {
 		return api.Hold_GUARD_IN_ORDER
 	case !w.MayHold:
 		return api.Hold_GUARD_POLICY
-	case c.HoldOrder != nil:
-	case w.mayFixRollback(c):
+	case c.HoldOrder != nil && !c.MayHaveLiveChange:
+	case w.mayFixRollback(c) || c.MayHaveLiveChange:
 		return api.Hold_GUARD_MAY_FIX_ROLLBACK
 	case slices.ContainsFunc(c.Reverts, staysIn):
 		return api.Hold_GUARD_REVERTS_SHIPPED

@@ -131,7 +131,7 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 			Id: c.Id, Seq: seq, Seen: s.data.Now, Merged: c.Merged[:min(len(c.Merged), maxMergedCommits)],
 			Subject: fleet.Line(c.Subject, maxSubjectBytes), Author: fleet.Line(c.Author, maxSubjectBytes),
 			Ignored: c.Ignored, Reverts: c.Reverts[:min(len(c.Reverts), maxMergedCommits)], InOrder: c.InOrder,
-			DependsOn: needsOf(c),
+			DependsOn: svc.withRebased(needsOf(c)),
 		})
 		for _, merged := range c.MergedCommits[:min(len(c.MergedCommits), maxNamedCommits)] {
 			svc.Commit(seq).MergedCommits = append(svc.Commit(seq).MergedCommits, &api.Commit{
@@ -140,7 +140,10 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 			})
 		}
 		svc.Commit(seq).Results = slices.Clone(published[c.Id])
-		svc.Commit(seq).HoldOrder = svc.inheritedHold(c)
+		if order := svc.inheritedHold(c); order != nil {
+			// A commit with none before it stands for its whole history, so the held change cannot be taken out.
+			svc.Commit(seq).HoldOrder, svc.Commit(seq).MayHaveLiveChange = order, svc.Head == ""
+		}
 		svc.Head, svc.seqOf[c.Id] = c.Id, seq
 		svc.recogniseProposals(svc.Commit(seq))
 		s.noteReverts(svc, svc.Commit(seq))

@@ -214,8 +214,8 @@ func (s *State) noteReverts(svc *Service, revert *api.Commit) {
 	var reverted []*api.Commit
 	for _, id := range revert.Reverts {
 		c := svc.CommitByID(id)
-		if heir := svc.heirOf(c); heir != nil && sameTitle(heir, c) {
-			c = heir // A revert that is rebased goes on naming the old id.
+		if c.GetDropped() {
+			c = svc.rebased(c) // A revert that is rebased goes on naming the old id.
 		}
 		if c == nil || c == revert || c.Dropped || c.RevertedBy != "" {
 			continue

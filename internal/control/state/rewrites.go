@@ -60,10 +60,15 @@ func (s *State) raiseFloorOverRewrite(svc *Service, needed, added []*api.Commit,
 			break
 		}
 	}
+	// A force push that drops only reverts brings their culprits back, and those must be left out again.
+	lost := slices.ContainsFunc(needed, func(c *api.Commit) bool { return len(c.Reverts) == 0 && c.RevertedBy == "" })
+	for _, c := range added {
+		c.MayHaveLiveChange = c.MayHaveLiveChange || lost && c.HoldOrder != nil
+	}
 	switch {
 	case len(needed) > 0 && partial:
 		svc.UnreadSinceMs = s.data.Now.FleetMs // Until then the floor follows the head.
-	case len(needed) == 0 || len(added) > 1: // A lone new commit has none before it to keep back, and may be left out if it fails.
+	case len(needed) == 0 || len(added) > 1 || lost && floor != nil:
 		svc.FloorSeq = floor.Seq
 	}
 }
@@ -138,6 +143,39 @@ func (svc *Service) heirOf(dropped *api.Commit) *api.Commit {
 	return at(svc.Commits, slices.IndexFunc(svc.Commits, func(c *api.Commit) bool {
 		return !c.Dropped && c.RevertedBy == "" && proto.Equal(c.HoldOrder, dropped.HoldOrder)
 	}))
+}
+
+// rebased returns the commit that a dropped one has become. It is nil unless exactly one later commit on the branch has its title.
+func (svc *Service) rebased(dropped *api.Commit) (found *api.Commit) {
+	for _, c := range svc.Commits {
+		if c.Dropped || c.Seq < dropped.Seq || !sameTitle(c, dropped) {
+			continue
+		} else if found != nil {
+			return nil
+		}
+		found = c
+	}
+	return found
+}
+
+// withRebased adds to some needs the commits that have taken the place of dropped ones. A trailer that is rebased goes on naming the old id.
+func (svc *Service) withRebased(needs []string) []string {
+	for _, prefix := range needs {
+		old, _ := svc.FindCommit(prefix)
+		if !old.GetDropped() {
+			continue
+		}
+		isOld := func(part *api.Commit) bool {
+			return slices.ContainsFunc(parts(old), func(was *api.Commit) bool { return sameTitle(was, part) })
+		}
+		for _, c := range svc.Commits {
+			isHeir := old.HoldOrder != nil && proto.Equal(c.HoldOrder, old.HoldOrder)
+			if !c.Dropped && c.Seq > old.Seq && (isHeir || slices.ContainsFunc(parts(c), isOld)) {
+				needs = append(needs, c.Id)
+			}
+		}
+	}
+	return needs
 }
 
 // endDroppedHolds takes a held commit that has been freed or reverted, and ends the holds that it has inherited.

@@ -215,3 +215,48 @@ func TestARollbackForgetsNoNeed(t *testing.T) {
 		t.Errorf("its hold is %v", l.Entry("user").Hold)
 	}
 }
+
+func TestNothingOvertakesASquashOfALiveCommit(t *testing.T) {
+	for _, held := range []bool{true, false} {
+		l := reverting(t, 10)
+		l.Merge("fix", "risky")
+		l.Built("fix")
+		shipByTrain(l, "fix")
+		if held {
+			l.Must(holdOrder("risky"))
+		}
+		if forcePush(l, "sound", &api.Commit{Id: "squash", Restores: []string{"risky"}}); !held {
+			l.Broke("squash")
+		}
+		if l.Merge("later"); len(l.Entry("later").Lacks) > 0 && !l.Entry("later").Stopped {
+			t.Errorf("it is overtaken, with the hold %v", l.Entry("squash").Hold)
+		}
+	}
+}
+
+func TestANeedFollowsARebase(t *testing.T) {
+	l := reverting(t, 10)
+	observe(l, titled("schema", "Schema"))
+	forcePush(l, "sound", titled("rebased", "Schema"), &api.Commit{Id: "user", DependsOn: []string{"schema"}})
+	if l.Must(holdOrder("rebased")); l.Entry("user").HoldReason() != api.Hold_REASON_NEEDS {
+		t.Error("the dependant does not wait")
+	}
+}
+
+func TestARevertFollowsARebase(t *testing.T) {
+	l := reverting(t, 10)
+	observe(l, titled("bad", "Bad"))
+	forcePush(l, "sound", titled("rebased", "Bad"), &api.Commit{Id: "revert", Reverts: []string{"bad"}})
+	if l.Entry("rebased") != nil {
+		t.Error("the reverted commit is in the line")
+	}
+}
+
+func TestNothingOvertakesAHoldInUnknownHistory(t *testing.T) {
+	l := reverting(t, 10)
+	l.Must(holdOrder("sound"))
+	forcePush(l, "", &api.Commit{Id: "tip", Restores: []string{"sound"}})
+	if l.Merge("later"); !l.Entry("later").Stopped {
+		t.Error("a later commit may ship")
+	}
+}

@@ -12,6 +12,20 @@ fleetwave_failed() {
 # Gives $? its earlier value.
 fleetwave_resume() { return "$fleetwave_status"; }
 
+# A condition that has failed on its way is neither true nor false, so the whole script ends. The argument is the line.
+trap 'exit 1' USR1
+fleetwave_unanswered() {
+	echo "fleetwave: a command on line $1 has failed inside a condition: if it may fail, follow it with || true or || return" >&2
+	builtin kill -s USR1 $$
+	exit 1
+}
+
+# Takes the statuses of a pipeline and of its last command, and its line.
+fleetwave_answer() {
+	[[ $1 == 0 || $2 != 0 || $- != *e* ]] || fleetwave_unanswered "$3"
+	return "$2"
+}
+
 # A writer runs in a subshell. The shell around it outlives a failure, to see whether the reader had finished.
 fleetwave_around() {
 	fleetwave_status=$? fleetwave_options=$-
@@ -61,18 +75,15 @@ fleetwave_forget() {
 }
 
 kill() {
-	fleetwave_forget "$@"
+	[[ " $* " =~ [\ -](0|(SIG)?(HUP|USR.|STOP|CONT))\  ]] || fleetwave_forget "$@"
 	builtin kill "$@"
 }
 
-# Which jobs these two end is not known, so from then on no job fails by SIGKILL or SIGTERM.
-pkill() { fleetwave_killed=true && command pkill "$@"; }
-killall() { fleetwave_killed=true && command killall "$@"; }
-
+# A script that has a command which kills may do so from any process. So its jobs do not fail by SIGKILL or SIGTERM.
 fleetwave_wait() {
 	local status=0
 	builtin wait "$1" || status=$?
-	[[ ${fleetwave_killed-} && ($status == 137 || $status == 143) ]] || return "$status"
+	[[ $fleetwave_kills == true && ($status == 137 || $status == 143) ]] || return "$status"
 }
 
 # Bash's own tells only how the last job that it is given has ended.
@@ -94,11 +105,11 @@ wait() {
 	return "$status"
 }
 
-# Ends the script. The argument is true if it has a command that kills, as in a trap. A job that is still running is then left to that.
+# Ends the script. If it has a command that kills, as in a trap, a job that is still running is left to that.
 fleetwave_end() {
 	local job status=$?
 	for job in "${!fleetwave_jobs[@]}"; do
-		[[ $- != *e* ]] || { "$1" && builtin kill -0 "$job" 2>/dev/null; } || fleetwave_wait "$job" || status=$?
+		[[ $- != *e* ]] || { "$fleetwave_kills" && builtin kill -0 "$job" 2>/dev/null; } || fleetwave_wait "$job" || status=$?
 	done
 	return "$status"
 }

@@ -48,15 +48,16 @@ func Args(text string, purpose Purpose) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("is not a bash script: line %w", err)
 	}
-	c := checker{text: text}
+	c := checker{text: text, asked: askedFunctions(file), kills: kills.MatchString(strings.ReplaceAll(text, "kill -0", ""))}
 	c.list(file.Stmts, place{leave: "exit", last: purpose == Verify || len(file.Stmts) == 1})
 	if c.refusal != nil {
 		return nil, c.refusal
 	}
 	if c.hasJobs {
-		c.insert(uint(len(text)), fmt.Sprintf("\nfleetwave_end %t", kills.MatchString(text)))
+		c.insert(uint(len(text)), "\nfleetwave_end")
 	}
-	return []string{"bash", "-e", "-o", "pipefail", "-O", "inherit_errexit", "-c", `eval "$1"; shift; ` + c.checked(), "bash", checks}, nil
+	script := fmt.Sprintf(`eval "$1"; shift; fleetwave_kills=%t; %s`, c.kills, c.checked())
+	return []string{"bash", "-e", "-o", "pipefail", "-O", "inherit_errexit", "-O", "expand_aliases", "-c", script, "bash", checks}, nil
 }
 
 // A place describes where a statement stands.
@@ -67,6 +68,10 @@ type place struct {
 	lax bool
 	// tested means that it is part of a condition in that function or shell, and ignored that the condition's result makes no difference.
 	tested, ignored bool
+	// asked means that an `if` or a `!` takes its status for an answer. A failure on the way must not pass for a no.
+	asked bool
+	// handled means that it stands directly before a || which is part of no condition.
+	handled bool
 	// last means that its status becomes that of the condition, function or shell.
 	last bool
 	// tries names the variable for the status of the latest try, inside a loop with a line like `fetch && break`.
@@ -74,10 +79,15 @@ type place struct {
 }
 
 func (p place) condition() place {
-	return place{leave: p.leave, lax: true, tested: true, ignored: p.ignored, last: true}
+	return place{leave: p.leave, lax: true, tested: true, ignored: p.ignored, asked: p.asked, last: true}
 }
 
-func (p place) subshell() place { return place{leave: "exit", lax: p.lax, last: true} }
+func (p place) question() place {
+	p.asked = true
+	return p.condition()
+}
+
+func (p place) subshell() place { return place{leave: "exit", lax: p.lax, asked: p.asked, last: true} }
 
 type insertion struct {
 	offset uint
@@ -88,8 +98,10 @@ type insertion struct {
 type checker struct {
 	text       string
 	insertions []insertion
-	hasJobs    bool
-	refusal    error
+	// asked has the names of the functions that an `if` or a `!` may call.
+	asked          map[string]bool
+	hasJobs, kills bool
+	refusal        error
 }
 
 func (c *checker) insert(offset uint, text string) {
@@ -125,7 +137,7 @@ func (c *checker) line(stmt *syntax.Stmt, p place) {
 		c.job(stmt, p)
 		return
 	}
-	if isTry(stmt) && p.tries != "" {
+	if isTry(stmt, "break", "return") && p.tries != "" {
 		and := binary(stmt, syntax.AndStmt)
 		c.statement(and.X, p.condition())
 		c.insert(start(and.Y), p.tries+"=0 && ")
@@ -138,17 +150,19 @@ func (c *checker) line(stmt *syntax.Stmt, p place) {
 		defer c.insert(end(stmt), "; fi")
 	}
 	c.statement(stmt, p)
-	switch missed := p.lax || stmt.Negated || binary(stmt, syntax.AndStmt) != nil; {
+	switch missed := p.lax || retries(stmt, "break") || stmt.Negated || binary(stmt, syntax.AndStmt) != nil; {
 	case !missed || p.last || p.ignored || needsNoCheck(stmt):
 	case p.tested:
 		c.refuse(stmt, "bash goes on after it inside a condition, so put the whole condition in ( )")
+	case p.asked:
+		c.insert(end(stmt), fmt.Sprintf(`; if fleetwave_failed "$_"; then fleetwave_unanswered %d; else fleetwave_resume "$_"; fi`, stmt.Pos().Line()))
 	default:
-		c.insert(end(stmt), `; if fleetwave_failed; then `+p.leave+` $fleetwave_status; else fleetwave_resume; fi`)
+		c.insert(end(stmt), `; if fleetwave_failed "$_"; then `+p.leave+` $fleetwave_status; else fleetwave_resume "$_"; fi`)
 	}
 }
 
 func (c *checker) job(stmt *syntax.Stmt, p place) {
-	if c.hasJobs = true; !waits.MatchString(c.text) && !kills.MatchString(c.text) {
+	if c.hasJobs = true; !waits.MatchString(c.text) && !c.kills {
 		c.refuse(stmt, "it runs in the background, so add `wait`, or `kill $!` if its result does not matter")
 	}
 	c.statement(stmt, p.subshell())
@@ -157,8 +171,12 @@ func (c *checker) job(stmt *syntax.Stmt, p place) {
 
 // statement sees that a statement's status is a failure if anything in it has failed.
 func (c *checker) statement(stmt *syntax.Stmt, p place) {
-	if stmt.Negated {
-		p = p.condition()
+	if stmt.Negated && (!p.tested || p.handled) {
+		p = p.question()
+	}
+	if cmd, ok := stmt.Cmd.(*syntax.BinaryCmd); ok && isPipe(cmd) && p.asked && !calls(cmd.Y, "tee", "cat", "head", "tail", "sed") {
+		c.insert(afterNegation(stmt), " { ")
+		defer c.insert(end(stmt), fmt.Sprintf(`; fleetwave_answer $? "${PIPESTATUS[-1]}" %d; }`, stmt.Pos().Line()))
 	}
 	found := substitutions(stmt)
 	if slices.ContainsFunc(found, func(s substitution) bool {
@@ -166,7 +184,7 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 	}) {
 		c.refuse(stmt, "write $(...) in place of the inner backquotes")
 	}
-	isPredicate := isTest(stmt) && (p.tested || p.last && p.leave == "return")
+	isPredicate := isTest(stmt) && !p.handled && (p.tested || p.last && p.asked)
 	if len(found) == 0 || isPredicate || len(found) == 1 && isAssignment(stmt) {
 		for _, s := range found {
 			c.list(s.stmts, p.subshell())
@@ -175,23 +193,23 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 		return
 	}
 	number := start(stmt)
-	c.insert(afterNegation(stmt), fmt.Sprintf(" { fleetwave_expand %d && :; ", number))
+	c.insert(afterNegation(stmt), fmt.Sprintf(` { fleetwave_expand %d "$_" && : "$_"; `, number))
 	for _, s := range found {
 		c.insert(start(s.stmts[0]), beforeWriter)
 		c.list(s.stmts, place{leave: "exit", lax: true})
 		c.insert(s.end, fmt.Sprintf("%s || fleetwave_mark %d", afterWriter, number))
 	}
 	c.command(stmt, p)
-	c.insert(end(stmt), fmt.Sprintf("; fleetwave_expanded %d %d; }", number, stmt.Pos().Line()))
+	c.insert(end(stmt), fmt.Sprintf(`; fleetwave_expanded %d %d "$_"; }`, number, stmt.Pos().Line()))
 }
 
 func (c *checker) command(stmt *syntax.Stmt, p place) {
 	repeated := p
 	repeated.last, repeated.tries = false, ""
-	if retries(stmt) { // It fails if its last try has.
+	if retries(stmt, "break", "return") { // It fails if its last try has.
 		repeated.tries = fmt.Sprint("fleetwave_try", start(stmt))
 		c.insert(stmt.Cmd.Pos().Offset(), "{ "+repeated.tries+"=0; ")
-		defer c.insert(stmt.Cmd.End().Offset(), "; (exit $"+repeated.tries+"); }")
+		defer c.insert(stmt.Cmd.End().Offset(), "; (exit $"+repeated.tries+") && :; }")
 	}
 	switch cmd := stmt.Cmd.(type) {
 	case *syntax.Block:
@@ -199,7 +217,7 @@ func (c *checker) command(stmt *syntax.Stmt, p place) {
 	case *syntax.Subshell:
 		c.list(cmd.Stmts, p.subshell())
 	case *syntax.FuncDecl:
-		c.command(cmd.Body, place{leave: "return", lax: true, last: true})
+		c.command(cmd.Body, place{leave: "return", lax: true, asked: cmd.Name != nil && c.asked[cmd.Name.Value], last: true})
 	case *syntax.ForClause:
 		c.list(cmd.Do, repeated)
 	case *syntax.WhileClause:
@@ -207,7 +225,7 @@ func (c *checker) command(stmt *syntax.Stmt, p place) {
 		c.list(cmd.Do, repeated)
 	case *syntax.IfClause:
 		for ; cmd != nil; cmd = cmd.Else {
-			c.list(cmd.Cond, p.condition())
+			c.list(cmd.Cond, p.question())
 			c.list(cmd.Then, p)
 		}
 	case *syntax.CaseClause:
@@ -234,6 +252,9 @@ func (c *checker) pair(cmd *syntax.BinaryCmd, p place) {
 		return
 	case cmd.Op == syntax.OrStmt || onlyTests(cmd.X):
 		left = p.condition()
+		if cmd.Op == syntax.OrStmt && !p.tested {
+			left.handled, left.asked = true, false
+		}
 		left.ignored = p.ignored || cmd.Op == syntax.OrStmt && calls(cmd.Y, "true", ":")
 	default:
 		left.lax, left.last = true, true

@@ -58,7 +58,7 @@ func TestACommandEndsAtItsFirstFailingLine(t *testing.T) {
 		"false | cat || true":                            "end",
 		"[ -e /nowhere ] && echo there":                  "end",
 		"test -e /nowhere && true && true":               "end",
-		"if false | true; then echo then; fi":            "end",
+		"if false | true; then echo then; fi":            fails,
 		"while false && true; do :; done":                "end",
 		"yes | head -1":                                  "y end",
 		"set +e; false; false && true; false | cat":      "end",
@@ -169,6 +169,33 @@ func TestARetryLoopFailsOnlyIfItsLastTryDoes(t *testing.T) {
 		"c=false; while :; do $c && break; c=true; done >/dev/null":                       "end",
 	} {
 		if got := run(t, text+"\necho end", Build); got != want {
+			t.Errorf("%q gave %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestAFailureDoesNotPassForAnAnswer(t *testing.T) {
+	for text, want := range map[string]string{
+		"if bad | grep FAILED >/dev/null; then exit 1; fi":                         fails,
+		"! bad | grep FAILED >/dev/null":                                           fails,
+		"! bad | grep FAILED >/dev/null || exit 1":                                 fails,
+		"f() { bad | grep FAILED >/dev/null; }; g() { f; }; if g; then exit 1; fi": fails,
+		"f() { false; true; }; if f; then exit 1; fi":                              fails,
+		"if (false; true); then exit 1; fi":                                        fails,
+		`test -z "$(false)" || exit 1`:                                             fails,
+		"false & kill -0 $! || true; wait":                                         fails,
+		"if ! false | cat; then echo other; fi":                                    "other end",
+		"if false | grep -q x; then exit 1; fi":                                    "end",
+		"f() { false || return; true; }; if f; then exit 1; fi":                    "end",
+		"c=false; f() { $c; true; }; while ! f; do c=true; done":                   "end",
+		"sleep 60 & echo $! | (read -r job; kill -9 $job); wait":                   "end",
+		`f() { test -z "$(false)"; }; f`:                                           fails,
+		"f() { for c in 1 2; do false && return; true; done; }; f":                 fails,
+		"f() { for c in 1 2; do false && return; done; echo other; }; f":           "other end",
+		`f() { true $(echo a); echo "$_"; }; f`:                                    "a end",
+		"alias say=echo\nsay a":                                                    "a end",
+	} {
+		if got := run(t, "bad() { echo FAILED; false; }\n"+text+"\necho end", Build); got != want {
 			t.Errorf("%q gave %q, want %q", text, got, want)
 		}
 	}

@@ -90,14 +90,15 @@ func shortIf(stmt *syntax.Stmt) *syntax.BinaryCmd {
 	}
 }
 
-// isTry reports whether a statement is like `fetch && break`.
-func isTry(stmt *syntax.Stmt) bool {
+// isTry reports whether a statement is like `fetch && break`, with one of some commands at its end.
+func isTry(stmt *syntax.Stmt, jumps ...string) bool {
 	and := binary(stmt, syntax.AndStmt)
-	return and != nil && calls(and.Y, "break") && shortIf(stmt) == nil
+	return and != nil && calls(and.Y, jumps...) && shortIf(stmt) == nil
 }
 
 // retries reports whether a statement is a loop with such a line.
-func retries(stmt *syntax.Stmt) bool {
+func retries(stmt *syntax.Stmt, jumps ...string) bool {
+	isTry := func(line *syntax.Stmt) bool { return isTry(line, jumps...) }
 	switch loop := stmt.Cmd.(type) {
 	case *syntax.ForClause:
 		return slices.ContainsFunc(loop.Do, isTry)
@@ -109,7 +110,7 @@ func retries(stmt *syntax.Stmt) bool {
 
 // needsNoCheck reports whether a statement cannot fail, has its checks inside it, or deals with its own failure.
 func needsNoCheck(stmt *syntax.Stmt) bool {
-	if stmt.Negated || retries(stmt) || len(substitutions(stmt)) > 0 {
+	if stmt.Negated || retries(stmt, "break") || len(substitutions(stmt)) > 0 {
 		return false
 	}
 	switch cmd := stmt.Cmd.(type) {
@@ -147,4 +148,39 @@ func substitutions(stmt *syntax.Stmt) (found []substitution) {
 		return true
 	})
 	return found
+}
+
+// askedFunctions returns the words in the conditions of `if` and after `!`, and in the functions that those name in turn. The condition
+// of a loop does not count, since a loop takes a failure as a reason to try again.
+func askedFunctions(file *syntax.File) map[string]bool {
+	var pending []*syntax.Stmt
+	bodies, loops, asked := map[string][]*syntax.Stmt{}, map[*syntax.Stmt]bool{}, map[string]bool{}
+	syntax.Walk(file, func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case *syntax.FuncDecl:
+			if node.Name != nil {
+				bodies[node.Name.Value] = append(bodies[node.Name.Value], node.Body)
+			}
+		case *syntax.IfClause:
+			pending = append(pending, node.Cond...)
+		case *syntax.WhileClause:
+			for _, stmt := range node.Cond {
+				loops[stmt] = true
+			}
+		case *syntax.Stmt:
+			if node.Negated && !loops[node] {
+				pending = append(pending, node)
+			}
+		}
+		return true
+	})
+	for ; len(pending) > 0; pending = pending[1:] {
+		syntax.Walk(pending[0], func(node syntax.Node) bool {
+			if word, ok := node.(*syntax.Lit); ok && !asked[word.Value] {
+				asked[word.Value], pending = true, append(pending, bodies[word.Value]...)
+			}
+			return true
+		})
+	}
+	return asked
 }
