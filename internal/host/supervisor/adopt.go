@@ -176,7 +176,7 @@ func (s *supervisor) adoptStopping(r *programRecord) error {
 	p.status.Phase, p.status.Healthy = api.Program_PHASE_DRAINING, false
 	p.retire()
 	if p.run.GetReplace() == api.Run_REPLACE_STOP_FIRST {
-		p.hurryClients(shortPatience)
+		p.hurryClients(p.patienceInAPause())
 	}
 	s.programs = append(s.programs, p)
 	go func() {

@@ -37,6 +37,15 @@ const (
 	shutdownPatience = 5 * time.Minute
 )
 
+// patienceInAPause is how long clients may put off the signal while nothing else serves. The http front waits only for requests that are
+// under way, so those get longer. A stream can take twice this, which still leaves a rollback most of its ten minutes.
+func (p *program) patienceInAPause() time.Duration {
+	if p.run.GetFront() == api.Run_FRONT_HTTP {
+		return 2 * time.Minute
+	}
+	return shortPatience
+}
+
 // drain lets a program finish its work. It first waits for the program's clients to leave, because an unmodified program may drop them
 // when it is signalled. The program then has the whole of its drain to exit. One that keeps something may not begin to save while it has
 // a client, so its last clients are cut off, and its time counts from then. If drain returns and there are processes left, they are to be killed.

@@ -1,9 +1,12 @@
 package supervisor
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"strings"
 	"syscall"
@@ -156,5 +159,25 @@ func TestAProgramsOwnConnectionToItsPortIsNotCutOff(t *testing.T) {
 	r.touch("go")
 	if r.awaitLog("answers: "); !strings.Contains(r.log(), "answers: 1.") {
 		t.Errorf("the log has:\n%s", r.log())
+	}
+}
+
+func TestARequestKeepsHalfOfAStatedDrainUnderStopFirst(t *testing.T) {
+	r := newDataRig(t, api.Run_FRONT_HTTP)
+	r.run.DrainMs = (4 * time.Minute).Milliseconds()
+	p := r.serve(supervisortest.Command("v1", supervisortest.DiesOnSIGTERM))
+	client := mustDial(r)
+	defer client.Close()
+	_ = client.SetDeadline(time.Now().Add(shortPatience + supervisortest.Patience))
+	in := bufio.NewReader(client)
+	fmt.Fprint(client, "POST / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n")
+	if _, err := http.ReadResponse(in, nil); err != nil {
+		t.Fatal(err)
+	}
+	r.stop(p.Id)
+	time.Sleep(shortPatience + 2*time.Second) // This is how long the request takes.
+	fmt.Fprint(client, "!")
+	if rest, _ := in.ReadString('!'); !strings.HasSuffix(rest, "v1!") {
+		t.Errorf("the client got %q", rest)
 	}
 }

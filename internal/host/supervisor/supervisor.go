@@ -395,7 +395,7 @@ func (s *supervisor) stop(p *program) {
 		s.takeOutOfService(p, api.Program_PHASE_DRAINING)
 		p.retire()
 		if p.run.GetReplace() == api.Run_REPLACE_STOP_FIRST {
-			p.hurryClients(shortPatience)
+			p.hurryClients(p.patienceInAPause())
 		}
 		s.boundDraining(s.programs[len(s.programs)-1].run)
 	}
@@ -405,10 +405,10 @@ func (s *supervisor) stop(p *program) {
 // are held while the present ones leave, and then for as long as the order says.
 func (s *supervisor) makeWay(p *program, order *api.MakeWay) {
 	if now := s.now(); now < time.Duration(order.ByNs) {
-		s.router.HoldUntil(now + min(p.drainLimit(), 2*shortPatience) + fleet.Millis(order.HoldClientsMs))
+		s.router.HoldUntil(now + min(p.drainLimit(), 2*p.patienceInAPause()) + fleet.Millis(order.HoldClientsMs))
 		s.stop(p)
 		for _, awaited := range s.drainingPrograms() {
-			awaited.hurryClients(shortPatience)
+			awaited.hurryClients(awaited.patienceInAPause())
 		}
 	}
 }
