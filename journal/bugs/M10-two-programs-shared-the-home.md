@@ -11,3 +11,6 @@
 **Cost.** A service with files in its home pauses at each switch until its file states `start-first`.
 
 **Test.** `TestProgramsShareNoFolderUnlessTheirFileHasChosenThat` in internal/host/agent. `TestCachesAndEmptyFoldersDoNotPutAHomeInUse` in internal/host/volume.
+
+A tester (a model) then showed what is left. One stray file makes every switch a pause (HO71). A first write during a switch is lost (HO72), and a store in its home is killed after the default drain (HO73).
+Ignoring more files would narrow the first and widen the second, so they were left as they are.
