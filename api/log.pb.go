@@ -4463,7 +4463,7 @@ type OrderReceipt struct {
 	Applied            *ApplyServiceResponse `protobuf:"bytes,9103,opt,name=applied,proto3" json:"applied,omitempty"`
 	Node               *Node                 `protobuf:"bytes,9104,opt,name=node,proto3" json:"node,omitempty"`
 	TokenExpiresUnixMs int64                 `protobuf:"varint,9105,opt,name=token_expires_unix_ms,json=tokenExpiresUnixMs,proto3" json:"token_expires_unix_ms,omitempty"`
-	// The CRC-32 of the order's reason, which the digest leaves out.
+	// The CRC-32 of a freeze's reason, which the digest leaves out.
 	ReasonChecksum uint32 `protobuf:"varint,9106,opt,name=reason_checksum,json=reasonChecksum,proto3" json:"reason_checksum,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

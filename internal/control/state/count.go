@@ -35,7 +35,9 @@ func (s *State) recount(number uint32) {
 	for _, svc := range s.Services() {
 		r, uncounted := svc.Running(), Hosts(svc.UncountedHosts)
 		if r.GetHostCount() > 0 && uncounted.CheckedRemove(number) && s.countableIn(svc, int(r.StageIndex)).Contains(number) {
-			setCount(r, roaring.Or(Hosts(r.CountedHosts), roaring.BitmapOf(number)), Hosts(r.IgnoredHosts))
+			all := roaring.FastOr(Hosts(r.CountedHosts), Hosts(r.IgnoredHosts), roaring.BitmapOf(number))
+			ignored := svc.ignoredAmong(all)
+			setCount(r, roaring.AndNot(all, ignored), ignored)
 			svc.UncountedHosts = encodeIfAny(uncounted)
 			s.refresh(svc)
 		}

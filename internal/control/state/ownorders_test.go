@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -95,5 +96,18 @@ func TestAHostThatIsPutBackCountsInTheRunningRolloutAgain(t *testing.T) {
 	out, back := change("h1", api.ChangeNodeRequest_ACTION_EXCLUDE), change("h1", api.ChangeNodeRequest_ACTION_INCLUDE)
 	if neverIn := change("h2", api.ChangeNodeRequest_ACTION_INCLUDE); out != 1 || back != 2 || neverIn != 2 {
 		t.Errorf("the count went to %d, %d and %d, want 1, 2 and 2", out, back, neverIn)
+	}
+}
+
+func TestASilentHostThatIsPutBackIsStillIgnored(t *testing.T) {
+	l := New(t, 3, &api.Policy{IgnoreSilent: &api.IgnoreSilent{AfterMs: 10_000, Max: &api.Amount{Hosts: 1}}})
+	silent := fleet.EncodeHosts(roaring.BitmapOf(l.Node("h1").Number))
+	l.Must(&api.Command{Kind: &api.Command_IgnoreHosts{IgnoreHosts: silent}})
+	opened(l, "v1")
+	for _, action := range []api.ChangeNodeRequest_Action{api.ChangeNodeRequest_ACTION_EXCLUDE, api.ChangeNodeRequest_ACTION_INCLUDE} {
+		l.Must(&api.Command{By: "ann", Kind: &api.Command_ChangeNode{ChangeNode: &api.ChangeNodeRequest{Name: "h1", Action: action, Reason: "r"}}})
+	}
+	if count := l.Svc().Running().HostCount; count != 2 {
+		t.Errorf("%d hosts count, want 2", count)
 	}
 }

@@ -40,7 +40,7 @@ func (s *State) Receipts(by, key string) (receipts []*api.OrderReceipt) {
 }
 
 // Receipt returns the receipt that has taken an order's key, or nil, and whether the order is a repeat of that one. Another author
-// takes a key only with the same kind of order for the same service and reason, so people need not keep their keys apart.
+// takes a key only with the same kind of order for the same service, so teams need not keep their keys apart.
 func (s *State) Receipt(cmd *api.Command) (r *api.OrderReceipt, repeats bool) {
 	for _, r := range s.Receipts(cmd.By, cmd.Key) {
 		if r.By == cmd.By || r.Order == describeOrder(cmd) && r.ReasonChecksum == reasonChecksum(cmd) {
@@ -51,13 +51,9 @@ func (s *State) Receipt(cmd *api.Command) (r *api.OrderReceipt, repeats bool) {
 	return nil, false
 }
 
+// reasonChecksum tells two people's freezes apart, which have nothing but their reasons. It is zero for other orders.
 func reasonChecksum(cmd *api.Command) uint32 {
-	if field := kindOf(cmd); field != nil && field.Message() != nil {
-		if order, ok := cmd.ProtoReflect().Get(field).Message().Interface().(interface{ GetReason() string }); ok {
-			return crc32.ChecksumIEEE([]byte(order.GetReason()))
-		}
-	}
-	return 0
+	return crc32.ChecksumIEEE([]byte(cmd.GetFreeze().GetReason()))
 }
 
 func orderedBuild(cmd *api.Command) string {

@@ -56,6 +56,11 @@ func TestARepeatMayDifferInItsReasonButNotInItsBuild(t *testing.T) {
 	if first, again := l.Must(ship(v1[:8])).Rollout, l.Must(ship(v1)).Rollout; first != again {
 		t.Errorf("the repeat started rollout %s beside %s", again, first)
 	}
+	byColleague := ship(v1)
+	byColleague.By, byColleague.GetStartRollout().Reason = "bob", "ann got no answer"
+	if first, again := l.Svc().Running().Id, l.Must(byColleague).Rollout; first != again {
+		t.Errorf("a colleague's repeat started rollout %s beside %s", again, first)
+	}
 	rejected(l, ship(l.Publish("v1, built again")), "belongs to a different order")
 
 	l = New(t, 3, nil)
@@ -82,7 +87,7 @@ func TestARepeatIsToldTheVersionThatItsOrderGaveASecret(t *testing.T) {
 	}
 }
 
-func TestAnotherAuthorRepeatsAnOrderOnlyWithItsReason(t *testing.T) {
+func TestAnotherAuthorRepeatsAFreezeOnlyWithItsReason(t *testing.T) {
 	l := New(t, 3, nil)
 	l.Must(keyedOrder(t, `freeze {reason: "a fire"}`))
 	l.Must(&api.Command{By: "ann", Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
