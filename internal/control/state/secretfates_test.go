@@ -40,6 +40,9 @@ func TestHostsKeepTheSecretOfARolloutThatAnOperatorEnds(t *testing.T) {
 		l.Time += time.Hour
 		l.Must(end(baking(l, "v2")))
 		wantRunning(l, "v1/main-2")
+		if kept := l.Svc().Latest().KeptRevisions; !slices.Equal(kept, []uint32{l.Svc().SettingsRevision}) {
+			t.Errorf("the rollout says that hosts keep the revisions %v", kept)
+		}
 		l.Must(rollbackBy(&api.RollbackRequest{Secret: "main"}))
 		wantRunning(l, "v1/main-1")
 	}

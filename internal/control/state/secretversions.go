@@ -150,6 +150,11 @@ func (s *State) keepSecretsOf(svc *Service, r *api.Rollout) {
 	}
 	if healthyEverywhere(r) {
 		stage.Good[0] = raised(stage.Good[0])
+		for _, ref := range fleet.SecretRefs(stage.Good[0].Run) {
+			if change := svc.changeOf(ref.Id); change != nil && slices.Contains(r.Revisions, change.Revision) {
+				r.KeptRevisions = append(r.KeptRevisions, change.Revision)
+			}
+		}
 		for _, w := range stage.Waiting {
 			w.Release = raised(w.Release)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -52,6 +53,12 @@ func (a *app) watch(ctx context.Context, name string, revision uint32) (ending e
 			return &exitError{ExitUnknown, err}
 		case err != nil:
 			return err
+		case slices.Contains(rollout.KeptRevisions, revision):
+			a.notef("Hosts keep the secret of revision %d, although rollout %s was rolled back.", revision, rollout.Id)
+			if rollout.Id == followed {
+				return nil
+			}
+			return a.show(rollout, func() {})
 		case rollout.Id == followed:
 			return ending
 		}
