@@ -153,7 +153,7 @@ func TestEachKnownBugHasADescriptionAndAReproduction(t *testing.T) {
 	reproduction := regexp.MustCompile(`^knownbugs/[^/]+/([^/]+\.(sh|py)|testdata/.+_test\.go)$`) // what knownbugs/run plays
 	files := map[string][]string{}                                                                // by the bug's folder
 	err := fs.WalkDir(repository, "knownbugs", func(name string, entry fs.DirEntry, err error) error {
-		if parts := strings.Split(name, "/"); err == nil && !entry.IsDir() && len(parts) > 2 {
+		if parts := strings.Split(name, "/"); err == nil && !entry.IsDir() && len(parts) > 2 && parts[1] != "finds" {
 			folder := path.Join(parts[:2]...)
 			files[folder] = append(files[folder], name)
 		}
@@ -168,6 +168,20 @@ func TestEachKnownBugHasADescriptionAndAReproduction(t *testing.T) {
 		}
 		if !slices.ContainsFunc(names, reproduction.MatchString) {
 			t.Errorf("%s has no reproduction: if the bug is fixed, delete the whole folder", folder)
+		}
+	}
+}
+
+func TestTheReadmeNamesEveryOpenBug(t *testing.T) {
+	open := strings.Fields(readFile(t, "knownbugs/finds/open.txt"))
+	folders, _ := fs.Glob(repository, "knownbugs/*/README.md")
+	for _, page := range folders {
+		open = append(open, path.Base(path.Dir(page)))
+	}
+	named := strings.Fields(readFile(t, "README.md"))
+	for _, id := range open {
+		if !slices.Contains(named, id) {
+			t.Errorf("the README's known issues lack %s", id)
 		}
 	}
 }
