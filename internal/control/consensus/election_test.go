@@ -66,3 +66,21 @@ func TestARebootedControllerThatCannotBeCalledForcesOneElectionOnly(t *testing.T
 		}
 	})
 }
+
+func TestARestartedLeaderCatchesUpAControllerThatIsNoFounder(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, standard, func(t *testing.T, w *world) {
+		a, _, c, _, _ := w.cast()
+		first := w.add("n1")
+		w.remove(c)
+		second := w.add("n2")
+		w.remove(first)
+		w.mustMakeDurable("W")
+		time.Sleep(ample)
+		w.powerCut(w.controllers...)
+		w.start(a)
+		if w.restartOn(second, image{}); w.fateOf("W") != kept {
+			t.Errorf("the two do not serve:%s", w.statuses())
+		}
+	})
+}

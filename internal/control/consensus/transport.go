@@ -75,7 +75,8 @@ func (r *replica) send(ctx context.Context, to raft.ServerID, protocol string, r
 // it when the leader died, it would neither stand for election nor vote for the shorter logs, which still need its vote.
 func (r *replica) awaitRemovalOf(ctx context.Context, to raft.ServerID, req *raft.AppendEntriesRequest) error {
 	for _, entry := range req.Entries {
-		if entry.Type != raft.LogConfiguration || slices.Contains(slices.Concat(split(raft.DecodeConfiguration(entry.Data))), string(to)) {
+		ownChange := entry.Type == raft.LogConfiguration && entry.Term == req.Term // Earlier terms' may be from before it joined.
+		if !ownChange || slices.Contains(slices.Concat(split(raft.DecodeConfiguration(entry.Data))), string(to)) {
 			continue
 		}
 		for <-r.ready; r.raft.CommitIndex() < entry.Index; {

@@ -74,3 +74,11 @@ func TestALeaderNoticesARelayWithANewerGoal(t *testing.T) {
 		}
 	}
 }
+
+func TestRetiringASilentRelayDoesNotEndTheWaitForKeep(t *testing.T) {
+	r := overruled(t, 0, "relay", "burnt")
+	r.Must(&api.Command{Kind: &api.Command_ChangeNode{ChangeNode: &api.ChangeNodeRequest{Name: "burnt", Action: api.ChangeNodeRequest_ACTION_RETIRE}}})
+	if r.runFor(time.Minute); r.Svc().Loss == nil {
+		t.Error("the word of the other, which may be stale, has ended the wait")
+	}
+}

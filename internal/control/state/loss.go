@@ -34,6 +34,16 @@ func (svc *Service) noteLoss(fromBackup bool) {
 	svc.FrozenBecause, svc.Next = cmp.Or(svc.FrozenBecause, "the controllers may have lost decisions, in a restore or an overrule"), nil
 }
 
+// awaitOperator keeps the leader from ending any of the present waits by itself, as after a backup.
+func (s *State) awaitOperator() {
+	for _, svc := range s.Services() {
+		if svc.Loss != nil {
+			svc.Loss.FromBackup = true
+			s.refresh(svc)
+		}
+	}
+}
+
 // checkNoLoss refuses the orders that would seem to move hosts, while those get no goal.
 func (svc *Service) checkNoLoss(cmd *api.Command) error {
 	switch cmd.Kind.(type) {
@@ -99,6 +109,9 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 		svc.startFloor() // The commits that shipped meanwhile look new, and the train must not go through them again.
 	}
 	svc.Loss = nil
+	if cmd.LastGoal == nil && svc.Stable() == nil {
+		svc.MayRunUnrecorded = true // Lost labels may have given it to hosts that nobody has asked.
+	}
 	by := cmp.Or(cmd.By, byTrain)
 	s.record(by, "had the hosts of %s keep build %s%s", svc.Name(), cmp.Or(fleet.Short(svc.Stable().GetBuild()), "none"), suffix(": ", req.Reason))
 	switch {

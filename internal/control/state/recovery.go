@@ -113,13 +113,16 @@ func (s *State) BeganAfter(server *api.Node, list *api.MemberList) bool {
 	return s.ForeignList(list) || s.Foreign(server) && slices.ContainsFunc(list.GetServers(), isIt)
 }
 
-// countRetiredStores counts the stores that have been retired or revoked since an earlier member list.
+// noteDepartures allows for the servers that have left since an earlier member list. It counts the stores that were retired or revoked.
 // Marks from before then no longer vouch for a log.
-func (s *State) countRetiredStores(earlier *api.MemberList) {
+func (s *State) noteDepartures(earlier *api.MemberList) {
 	if earlier == s.data.MemberList {
 		return
 	}
 	for _, n := range earlier.GetServers() {
+		if n.Role == api.Role_ROLE_RELAY && s.byName[n.Name].GetRetired() {
+			s.awaitOperator() // It may have been the only one with a lost goal.
+		}
 		if n.Role == api.Role_ROLE_STORE && !fleet.ListRevokes(earlier, n) && (s.byName[n.Name].GetRetired() || s.Revoked(n.PublicKey)) {
 			s.reissueMemberList(func(r *api.MemberList) { r.StoreRetirements++ })
 		}

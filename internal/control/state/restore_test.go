@@ -136,3 +136,28 @@ func TestAServiceThatOnlyItsHostsRememberCanBeKept(t *testing.T) {
 		t.Errorf("the service is %v", l.Svc().ServiceRecord)
 	}
 }
+
+func TestAServiceThatWasDeletedSinceARestoreIsCreatedAsUsual(t *testing.T) {
+	for _, storeAway := range []bool{false, true} {
+		l := New(t, 3, nil)
+		spec := l.Svc().Spec
+		l.Must(keepOf(restoredAfter(l, func() {}), &api.KeepRequest{}))
+		l.Must(&api.Command{Kind: &api.Command_DeleteService{}})
+		l.Must(termBegins(&api.BeginTerm{LostEntries: true, ByStores: true}))
+		l.Must(&api.Command{Forgotten: storeAway, Kind: &api.Command_ApplyService{ApplyService: spec}})
+		if l.Svc().Loss != nil || l.Svc().MayRunUnrecorded {
+			t.Errorf("it gives out no goal: %v", l.Svc().ServiceRecord)
+		}
+	}
+}
+
+func TestAnEmptyRecordThatIsKeptWithoutAGoalStopsNoProgram(t *testing.T) {
+	l := New(t, 3, nil)
+	last := restoredAfter(l, func() { shipped(l, "v1") })
+	if l.Must(keepOf(nil, &api.KeepRequest{Recorded: true})); !l.Svc().MayRunUnrecorded {
+		t.Fatal("its empty goal would stop a host that nobody has asked")
+	}
+	if l.Must(keepOf(last, &api.KeepRequest{})); l.Svc().Stable().GetBuild() != BuildID("v1") {
+		t.Errorf("the goal is %v", l.Svc().Goal)
+	}
+}

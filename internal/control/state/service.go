@@ -159,6 +159,7 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 		return nil, err
 	}
 	wasAbsent := svc == nil || svc.Deleted
+	mayHaveBeenLost := svc == nil && !s.hasEveryDurableEntry() || svc != nil && svc.Deleted && svc.MayRunUnrecorded
 	switch {
 	case wasAbsent && len(slices.DeleteFunc(s.Services(), (*Service).GetDeleted)) >= maxServices:
 		return nil, reject(Conflict, "the fleet has %d services, which is the limit", maxServices)
@@ -199,7 +200,7 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	svc.forgetMembers()
 	s.regroup(svc, svc.Running())
 	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(spec.Notify, n.Url) })
-	if wasAbsent && !s.hasEveryDurableEntry() {
+	if mayHaveBeenLost {
 		if svc.MayRunUnrecorded = !cmd.Forgotten; cmd.Forgotten {
 			svc.noteLoss(true)
 			svc.Loss.KnownRevision = 0

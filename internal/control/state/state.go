@@ -151,7 +151,7 @@ func (s *State) Apply(index uint64, cmd *api.Command) Result {
 	receipt := newReceipt(cmd)
 	members := s.data.MemberList
 	result := s.carryOutOnRecord(cmd)
-	s.countRetiredStores(members)
+	s.noteDepartures(members)
 	s.keepReceipt(receipt, result)
 	if svc := s.services[cmd.Service]; svc != nil && result.Err == nil {
 		s.keepHistoryInBudget(svc)
@@ -258,7 +258,7 @@ func (s *State) changeService(cmd *api.Command) Result {
 	if r := svc.Running(); r != nil && r.Id != running.GetId() {
 		svc.AcceptedIndex = s.data.Index
 	}
-	if svc.MayRunUnrecorded && (svc.Deleted || len(fleet.Stages(svc.Goal)) > 0) {
+	if deletedNow := svc.Deleted && cmd.GetSettleEnding() == nil; svc.MayRunUnrecorded && (deletedNow || len(fleet.Stages(svc.Goal)) > 0) {
 		svc.MayRunUnrecorded = false
 	}
 	return Result{Rollout: rollout.GetId()}
@@ -402,7 +402,9 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 		s.data.Tokens = nil // Any of them may have been used, or have expired, in what was lost.
 	}
 	for _, svc := range s.Services() {
-		if byOperator && !svc.Deleted {
+		if byOperator && svc.Deleted {
+			svc.MayRunUnrecorded = true
+		} else if byOperator {
 			svc.noteLoss(s.data.FromBackup)
 		}
 		for _, r := range svc.Unsettled() {
@@ -436,7 +438,7 @@ func (s *State) giveUp(svc *Service, r *api.Rollout) {
 // reissueGoal has a service's goal signed and sent anew, with a new epoch. But a service that was deleted before a restore may have been
 // created again in what was lost. Its goal keeps the old epoch, which the hosts that run it ignore.
 func (s *State) reissueGoal(svc *Service) {
-	if mayRunAgain := svc.Deleted && !s.hasEveryDurableEntry() && svc.Goal.GetEpoch() < s.data.JumpedTo; !mayRunAgain {
+	if !svc.Deleted || !svc.MayRunUnrecorded {
 		svc.Goal = nil
 	}
 	s.refresh(svc)

@@ -22,6 +22,9 @@ func (r *Relay) adoptGoal(signed *api.Signed) error {
 		r.services = append(r.services, s)
 		r.serviceNamed[goal.Service] = s
 	} else if goal.Epoch <= s.goal.Epoch {
+		if goal.Epoch == s.goal.Epoch {
+			s.signed = signed // The key that signed it before may have been retired.
+		}
 		return nil
 	}
 	reselect := !known || goal.Deleted != s.goal.Deleted || !proto.Equal(goal.Hosts, s.goal.Hosts)

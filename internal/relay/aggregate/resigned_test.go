@@ -1,0 +1,16 @@
+package aggregate
+
+import (
+	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+func TestARelayHandsOutTheNewestSignatureOfAGoal(t *testing.T) {
+	b, deleted := newBench(t), &api.Goal{Service: "web", Epoch: 5, Deleted: true}
+	b.must(b.adoptGoal(sign(deleted)))
+	again := sign(deleted)
+	if b.must(b.adoptGoal(again)); b.serviceNamed["web"].signed != again {
+		t.Error("it keeps a signature whose key may have been retired")
+	}
+}
