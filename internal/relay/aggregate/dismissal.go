@@ -21,7 +21,7 @@ func (r *Relay) adoptDismissal(signed *api.Signed) error {
 	}
 	// It may come before the service's first goal.
 	d := r.dismissalOf(goal.Service)
-	if !goal.Dismissal || goal.Epoch <= d.goal.GetEpoch() {
+	if !goal.Dismissal || goal.Epoch < d.goal.GetEpoch() { // The same epoch may come with a newer key's signature.
 		return nil
 	}
 	d.goal, d.signed = goal, signed

@@ -13,4 +13,10 @@ func TestARelayHandsOutTheNewestSignatureOfAGoal(t *testing.T) {
 	if b.must(b.adoptGoal(again)); b.serviceNamed["web"].signed != again {
 		t.Error("it keeps a signature whose key may have been retired")
 	}
+	deleted.Dismissal = true
+	b.must(b.adoptDismissal(sign(deleted)))
+	again = sign(deleted)
+	if b.must(b.adoptDismissal(again)); b.dismissalOf("web").signed != again {
+		t.Error("it keeps such a signature of the dismissal")
+	}
 }
