@@ -156,7 +156,8 @@ func (c *checker) noteUndone(r *api.Rollout, newest *api.Run) {
 		return
 	}
 	if replace := r.Release.Run.Replace; replace != r.Previous.GetRun().GetReplace() && replace == newest.Replace {
-		c.changes[marksOf(newest)[0]] = change{held: c.changes[marksOf(newest)[0]].held, undone: true}
+		file := c.changes[marksOf(newest)[0]]
+		c.changes[marksOf(newest)[0]] = change{held: file.held, dueFirst: file.dueFirst, undone: true}
 	}
 	for _, mark := range marks {
 		known := c.changes[mark]
