@@ -79,7 +79,7 @@ kill() {
 	builtin kill "$@"
 }
 
-# A script that has a command which kills may do so from any process. So its jobs do not fail by SIGKILL or SIGTERM.
+# A script that has a command which kills may do so from any process. So the jobs that it does not wait for by id do not fail by SIGKILL or SIGTERM.
 fleetwave_wait() {
 	local status=0
 	builtin wait "$1" || status=$?
@@ -94,13 +94,13 @@ wait() {
 		return
 	elif [[ $# == 0 ]]; then
 		for job in "${!fleetwave_jobs[@]}"; do
-			[[ ${fleetwave_jobs[job]} != "$BASHPID" ]] || wait "$job" || status=$?
+			[[ ${fleetwave_jobs[job]} != "$BASHPID" ]] || { fleetwave_forget "$job" && fleetwave_wait "$job"; } || status=$?
 		done
 		builtin wait
 	fi
 	fleetwave_forget "$@"
 	for job; do
-		fleetwave_wait "$job" || status=$?
+		builtin wait "$job" || status=$?
 	done
 	return "$status"
 }

@@ -72,6 +72,8 @@ type place struct {
 	asked bool
 	// handled means that it stands directly before a || which is part of no condition.
 	handled bool
+	// asserted means that what follows that || gives up.
+	asserted bool
 	// last means that its status becomes that of the condition, function or shell.
 	last bool
 	// tries names the variable for the status of the latest try, inside a loop with a line like `fetch && break`.
@@ -127,8 +129,16 @@ func (c *checker) list(stmts []*syntax.Stmt, p place) {
 	for i, stmt := range stmts {
 		own := p
 		own.last = p.last && i == len(stmts)-1
+		if i+1 < len(stmts) && !stmt.Background && c.takesStatus(stmts[i+1]) {
+			own.last = true
+		}
 		c.line(stmt, own)
 	}
+}
+
+// takesStatus reports whether a statement deals with the failure of the one before it, as `return $?` does.
+func (c *checker) takesStatus(stmt *syntax.Stmt) bool {
+	return (isTest(stmt) || calls(stmt, "return", "exit")) && strings.Contains(c.text[start(stmt):end(stmt)], "$?")
 }
 
 // line takes one statement of a list, and sees that nothing runs after its failure.
@@ -184,7 +194,7 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 	}) {
 		c.refuse(stmt, "write $(...) in place of the inner backquotes")
 	}
-	isPredicate := isTest(stmt) && !p.handled && (p.tested || p.last && p.asked)
+	isPredicate := isTest(stmt) && !p.asserted && (p.tested || p.last && p.asked)
 	if len(found) == 0 || isPredicate || len(found) == 1 && isAssignment(stmt) {
 		for _, s := range found {
 			c.list(s.stmts, p.subshell())
@@ -253,11 +263,12 @@ func (c *checker) pair(cmd *syntax.BinaryCmd, p place) {
 	case cmd.Op == syntax.OrStmt || onlyTests(cmd.X):
 		left = p.condition()
 		if cmd.Op == syntax.OrStmt && !p.tested {
-			left.handled, left.asked = true, false
+			left.handled, left.asserted, left.asked = true, givesUp(cmd.Y), false
 		}
 		left.ignored = p.ignored || cmd.Op == syntax.OrStmt && calls(cmd.Y, "true", ":")
 	default:
-		left.lax, left.last = true, true
+		left.lax, left.last, left.asserted = true, true, false
+		left.asked = p.asked || p.tested && endsInPipe(cmd.X)
 	}
 	c.statement(cmd.X, left)
 	c.statement(cmd.Y, right)

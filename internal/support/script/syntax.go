@@ -184,3 +184,19 @@ func askedFunctions(file *syntax.File) map[string]bool {
 	}
 	return asked
 }
+
+// givesUp reports whether a statement ends the script or its function with a failure.
+func givesUp(stmt *syntax.Stmt) bool {
+	switch cmd := stmt.Cmd.(type) {
+	case *syntax.Block:
+		return len(cmd.Stmts) > 0 && givesUp(cmd.Stmts[len(cmd.Stmts)-1])
+	case *syntax.CallExpr:
+		return calls(stmt, "exit", "return", "false") && cmd.Args[len(cmd.Args)-1].Lit() != "0"
+	}
+	return false
+}
+
+func endsInPipe(stmt *syntax.Stmt) bool {
+	cmd, ok := stmt.Cmd.(*syntax.BinaryCmd)
+	return ok && (isPipe(cmd) || endsInPipe(cmd.Y))
+}
