@@ -1,5 +1,5 @@
 """A fleet was once restored, and kept. Later a service is deleted while a host is off, and its file is applied again. After the servers have restarted, the host returns, and runs the deleted
-service's program for good. With CASE=keys the delete comes before the backup, and the keys are rotated and retired. Right: the host stops it, as in a fleet that was never restored."""
+service's program for good. With CASE=keys the delete comes before the backup, and the keys are rotated and retired (see CO65). Right: the host stops it, as in a fleet that was never restored."""
 from lib import *
 
 

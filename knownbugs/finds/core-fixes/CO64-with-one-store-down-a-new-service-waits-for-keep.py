@@ -1,14 +1,15 @@
 """A fleet was once restored, and kept. Later a service is created while one store of three is down. `ship` is refused, and asks for an admin's `keep`.
-Right: two stores and the relay have answered, so the service ships, as it did in 0.3.0."""
+With CASE=again the service was deleted after the restore. Right: two stores and the relay have answered, so the service ships, as it did in 0.3.0."""
 from lib import *
 
 
 def scenario(f):
-    f.apply()
-    f.settle('v1')
+    if CASE == 'again':
+        f.apply(), f.settle('v1')
     f.do('backup', 'fleet.backup'), restore_backup(f), f.do('keep', '--thaw')
-    f.must('', 'DeleteService', service='app')
-    need(until(lambda: not f.serves('h1'), 30), 'h1 did not stop')
+    if CASE == 'again':
+        f.must('', 'DeleteService', service='app')
+        need(until(lambda: not f.serves('h1'), 30), 'h1 did not stop')
     if not CONTROL:
         f.kill('s3')
     time.sleep(8)
