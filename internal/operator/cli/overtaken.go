@@ -24,7 +24,13 @@ func (a *app) checkNoLaterOrder(ctx context.Context, request *api.StartRolloutRe
 	if err != nil {
 		return err
 	}
-	later := laterOrder(before, after, request.Build)
+	record := func(build string) *api.Build {
+		b, _ := a.client.GetBuild(ctx, &api.GetBuildRequest{Build: build}) // Without it, the other order counts as the later.
+		return b
+	}
+	later := laterOrder(before, after, func(build string) bool {
+		return build != request.Build && !wasUploading(record(build), record(request.Build).GetRegistered())
+	})
 	if later == "" {
 		return nil
 	}
@@ -34,12 +40,17 @@ func (a *app) checkNoLaterOrder(ctx context.Context, request *api.StartRolloutRe
 	return fmt.Errorf("during the upload %s, and this would undo that: if it is still wanted, run the command again", later)
 }
 
-func laterOrder(before, after []*api.Rollout, build string) string {
+// wasUploading reports whether a build was on its way to the stores at some moment, so that its `ship` had begun by then.
+func wasUploading(b *api.Build, at *api.Stamp) bool {
+	return b != nil && b.Registered.GetFleetMs() < at.GetFleetMs() && (b.Ready == nil || b.Ready.FleetMs > at.GetFleetMs())
+}
+
+func laterOrder(before, after []*api.Rollout, shippedLater func(build string) bool) string {
 	for _, r := range after {
 		i := slices.IndexFunc(before, func(old *api.Rollout) bool { return old.Id == r.Id })
 		byOperator := fleet.CheckName("", r.Withdrawal.GetOrderedBy()) == nil // A verdict is described in several words.
 		switch {
-		case i < 0 && r.ChosenBecause == "" && !r.SettingsOnly && r.Release.GetBuild() != build:
+		case i < 0 && r.ChosenBecause == "" && !r.SettingsOnly && shippedLater(r.Release.GetBuild()):
 			return fmt.Sprintf("%s shipped %s", r.OrderedBy, describeRelease(r.Release))
 		case byOperator && (i < 0 || before[i].Withdrawal == nil):
 			return fmt.Sprintf("%s rolled back rollout %s", r.Withdrawal.OrderedBy, r.Id)

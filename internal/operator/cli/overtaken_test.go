@@ -1,0 +1,19 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+func TestOnlyAShipThatWasUnderWayIsTheEarlierOne(t *testing.T) {
+	at := func(ms int64) *api.Stamp { return &api.Stamp{FleetMs: ms} }
+	for b, want := range map[*api.Build]bool{
+		{Registered: at(1)}: true, {Registered: at(1), Ready: at(9)}: true,
+		{Registered: at(1), Ready: at(2)}: false, {Registered: at(6)}: false, nil: false,
+	} {
+		if wasUploading(b, at(5)) != want {
+			t.Errorf("for %v, want %t", b, want)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# ME5: of two ships that overlapped, the newer was refused
+
+**Found by** a tester (a model), in "mends".
+
+**How it showed.** Hosts stayed on the older build.
+
+**Cause.** The fix for CN102 took every rollout that was ordered during an upload for a later order.
+
+**Fix.** One whose build was being uploaded when this one was registered is the earlier.
+
+**Cost.** Two more reads when ships overlap. A rollout that is ordered while this build is being hashed still causes a refusal.
+
+**Test.** `TestOnlyAShipThatWasUnderWayIsTheEarlierOne`
