@@ -19,6 +19,8 @@ function remedy({order, stage, services, hosts}, statuses) {
   if (!status) return null;
   const {service} = status, atGate = status.stages.find(s => s.name === stage);
   const gate = atGate?.waiting.find(gate => gate.needsApproval && !gate.approvedBy);
+  // A problem can arrive before the status that shows it. Its order would then name no state, and end any later pause or freeze.
+  if ((order === 'resume' && !status.rollout?.pausedBy) || (order === 'thaw' && !status.frozenBecause)) return null;
   return orderButton(order, {resume: status.rollout, thaw: {service, frozenBecause: status.frozenBecause}, approve: gate && {service, stage: atGate, gate}}[order]);
 }
 
