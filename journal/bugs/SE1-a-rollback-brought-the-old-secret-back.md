@@ -16,7 +16,7 @@ When an operator rolls back or aborts a rollout whose last wave has got healthy 
 
 Doing so in any wave was considered and dropped: the secret may be why the operator rolls back, and it would reach every host at once. So an early wave returns to the version that the other hosts still run, and the new one is no longer held: it rolls out by itself, in waves.
 
-Still open: a verdict returns hosts to the old version, since the new one may be why the bake failed (OR67).
+Still open: a verdict returns hosts to the old version, since the new one may be why the bake failed (OR67). So does an operator's rollback if a silent or failing host has kept the wave from getting healthy (ME6). The log would need the hosts' health for that.
 
 ## Cost
 
