@@ -21,3 +21,6 @@ A script that rolls back twice within two minutes must give `--rollout`. Two peo
 ## Tests
 
 `rollout.TestTwoRollbacksOfOneBuildUndoOnlyThatBuild`, `state.TestWhatARollbackThatNamesNothingIsTakenToMean`.
+
+The lab's rollback step does not know the fleet time of its order. It counts the two minutes only to the newest rollout's start, and would accept a refusal that lasted longer.
+The second of these tests checks the end to the millisecond.

@@ -21,3 +21,5 @@ That entry can delay a rollback by one commit.
 ## Tests
 
 `state.TestHostsKeepTheSecretOfARolloutThatAnOperatorEnds`.
+
+Three cases of SE1's tests now let the wave get healthy first. None covers a wave that is only partly healthy, where the old secret still returns (ME6).

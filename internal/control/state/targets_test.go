@@ -127,6 +127,13 @@ func TestWhatARollbackThatNamesNothingIsTakenToMean(t *testing.T) {
 	want("ann", fix)
 	l.Time += 2 * time.Minute
 	want("bob", fix)
+
+	l.Must(rollback())
+	next := shipped(l, "next")
+	l.Time += 2*time.Minute - time.Millisecond
+	want("ann", fix)
+	l.Time += time.Millisecond
+	want("ann", next)
 }
 
 func TestASecondApprovalDoesNotOpenTheNextGate(t *testing.T) {
