@@ -17,7 +17,7 @@ func (a *app) recentRollouts(ctx context.Context, service string) ([]*api.Rollou
 	return list.GetRollouts(), err
 }
 
-// checkNoLaterOrder fails if an operator has shipped or withdrawn a release since the rollouts were read before the upload. This
+// checkNoLaterOrder fails if an operator has shipped, stopped or withdrawn a release since the rollouts were read before the upload. This
 // order is then the older one, and would undo that.
 func (a *app) checkNoLaterOrder(ctx context.Context, request *api.StartRolloutRequest, before []*api.Rollout) error {
 	after, err := a.recentRollouts(ctx, request.Service)
@@ -49,11 +49,14 @@ func laterOrder(before, after []*api.Rollout, shippedLater func(build string) bo
 	for _, r := range after {
 		i := slices.IndexFunc(before, func(old *api.Rollout) bool { return old.Id == r.Id })
 		byOperator := fleet.CheckName("", r.Withdrawal.GetOrderedBy()) == nil // A verdict is described in several words.
+		cause := r.Ending.GetCause()
 		switch {
 		case i < 0 && r.ChosenBecause == "" && !r.SettingsOnly && shippedLater(r.Release.GetBuild()):
 			return fmt.Sprintf("%s shipped %s", r.OrderedBy, describeRelease(r.Release))
 		case byOperator && (i < 0 || before[i].Withdrawal == nil):
 			return fmt.Sprintf("%s rolled back rollout %s", r.Withdrawal.OrderedBy, r.Id)
+		case (cause == api.Cause_CAUSE_OPERATOR || cause == api.Cause_CAUSE_ABORTED) && (i < 0 || before[i].Ending == nil):
+			return fmt.Sprintf("an operator stopped rollout %s", r.Id)
 		}
 	}
 	return ""

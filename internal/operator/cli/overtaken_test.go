@@ -17,3 +17,13 @@ func TestOnlyAShipThatWasUnderWayIsTheEarlierOne(t *testing.T) {
 		}
 	}
 }
+
+func TestStoppingARolloutDuringAnUploadIsALaterOrder(t *testing.T) {
+	for cause, want := range map[api.Cause]bool{api.Cause_CAUSE_OPERATOR: true, api.Cause_CAUSE_ABORTED: true, api.Cause_CAUSE_VERDICT: false} {
+		ended := []*api.Rollout{{Id: "r", Ending: &api.Ending{Cause: cause}}}
+		during, earlier := laterOrder([]*api.Rollout{{Id: "r"}}, ended, nil), laterOrder(ended, ended, nil)
+		if (during != "") != want || earlier != "" {
+			t.Errorf("%v gives %q during the upload, and %q before it", cause, during, earlier)
+		}
+	}
+}
