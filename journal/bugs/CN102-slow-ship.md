@@ -6,7 +6,7 @@
 
 **Cause.** Since the fix for BY1, orders came in the order in which their uploads ended.
 
-**Fix.** `ship` reads the service's rollouts before and after its upload, and orders nothing if an operator has shipped, stopped or withdrawn one. A tester saw by reading that stopping had been left out at first (ME11). A condition in the order would be exact, but controllers of 0.3.0 would refuse every `ship`.
+**Fix.** `ship` reads the service's rollouts before and after its upload, and orders nothing if an operator has shipped, stopped or withdrawn one. A tester saw by reading that stopping had been left out at first (ME11). The first read once came before the path was looked at, so that a missing path could exit with 4, as mistakes.txtar showed. A condition in the order would be exact, but controllers of 0.3.0 would refuse every `ship`.
 
 **Cost.** Two more reads. An order that is committed between the second and the start is not seen.
 

@@ -8,6 +8,6 @@
 
 **Fix.** One whose build was being uploaded when this one was registered is the earlier.
 
-**Cost.** Two more reads when ships overlap. A rollout that is ordered while this build is being hashed still causes a refusal.
+**Cost.** Two more reads when ships overlap.
 
 **Test.** `TestOnlyAShipThatWasUnderWayIsTheEarlierOne`

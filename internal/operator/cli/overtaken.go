@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -15,6 +18,21 @@ const rolloutsCompared = 50
 func (a *app) recentRollouts(ctx context.Context, service string) ([]*api.Rollout, error) {
 	list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: service, Limit: rolloutsCompared})
 	return list.GetRollouts(), err
+}
+
+// A notingRegistry reads a service's rollouts just before it registers a build, which by then has been found and hashed.
+type notingRegistry struct {
+	publish.Registry
+	app    *app
+	before []*api.Rollout
+}
+
+func (r *notingRegistry) RegisterBuild(ctx context.Context, request *api.RegisterBuildRequest) (_ *api.RegisterBuildResponse, err error) {
+	// Registering explains any other failure better.
+	if r.before, err = r.app.recentRollouts(ctx, request.Service); connect.CodeOf(err) == connect.CodeUnavailable {
+		return nil, err
+	}
+	return r.Registry.RegisterBuild(ctx, request)
 }
 
 // checkNoLaterOrder fails if an operator has shipped, stopped or withdrawn a release since the rollouts were read before the upload. This

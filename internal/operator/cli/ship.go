@@ -10,7 +10,6 @@ import (
 	"runtime"
 	"slices"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -53,19 +52,15 @@ func (a *app) ship(ctx context.Context, request *api.StartRolloutRequest, args [
 	var (
 		rollout     *api.Rollout
 		publication *publish.Publication
-		before      []*api.Rollout
+		registry    = &notingRegistry{Registry: a.client, app: a}
 	)
 	repeated, err := a.keyIsUsed(ctx, request.Key, "")
 	if err != nil {
 		return err
 	}
 	if request.Build == "" && request.Commit == "" {
-		// Registering explains any other failure better.
-		if before, err = a.recentRollouts(ctx, request.Service); connect.CodeOf(err) == connect.CodeUnavailable {
-			return refusedError(err)
-		}
 		defer program.cleanUp()
-		if publication, err = a.register(ctx, a.client, request.Service, args, program, view); err != nil {
+		if publication, err = a.register(ctx, registry, request.Service, args, program, view); err != nil {
 			return err
 		}
 		request.Build = publication.Build
@@ -74,7 +69,7 @@ func (a *app) ship(ctx context.Context, request *api.StartRolloutRequest, args [
 	case repeated:
 	case publication != nil:
 		if err = publication.Upload(ctx, view.uploading); err == nil {
-			err = a.checkNoLaterOrder(ctx, request, before)
+			err = a.checkNoLaterOrder(ctx, request, registry.before)
 		}
 	case request.Build != "":
 		err = a.checkStored(ctx, request.Build)
