@@ -12,7 +12,7 @@ SIGKILL and SIGTERM were excused in every wait.
 
 ## Fix
 
-They are not excused for a job that the script waits for by id.
+They are not excused for a job that the script waits for by id, nor for any unless it has killed something, or may have from another process.
 
 ## Cost
 

@@ -12,7 +12,7 @@ The failure was taken for unhandled.
 
 ## Fix
 
-A test, `return` or `exit` that reads `$?` handles it.
+A test, assignment, `return` or `exit` that reads `$?` handles it.
 
 ## Cost
 

@@ -146,11 +146,12 @@ func (svc *Service) heirOf(dropped *api.Commit) *api.Commit {
 }
 
 // rebased returns the commit that a dropped one has become. It is nil unless exactly one later commit on the branch has its title.
+// One with another commit's hold has that change too, and so is not the same.
 func (svc *Service) rebased(dropped *api.Commit) (found *api.Commit) {
 	for _, c := range svc.Commits {
 		if c.Dropped || c.Seq < dropped.Seq || !sameTitle(c, dropped) {
 			continue
-		} else if found != nil {
+		} else if found != nil || c.HoldOrder != nil && !proto.Equal(c.HoldOrder, dropped.HoldOrder) {
 			return nil
 		}
 		found = c

@@ -260,3 +260,15 @@ func TestNothingOvertakesAHoldInUnknownHistory(t *testing.T) {
 		t.Error("a later commit may ship")
 	}
 }
+
+func TestTheRevertOfAnotherCommitEndsNoInheritedHold(t *testing.T) {
+	l := reverting(t, 10)
+	observe(l, titled("first", "First"))
+	l.Merge("risky")
+	l.Must(holdOrder("risky"))
+	both := titled("both", "First")
+	both.Restores = []string{"risky"}
+	if forcePush(l, "sound", both, &api.Commit{Id: "revert", Reverts: []string{"first"}}); l.Entry("both").HoldReason() != api.Hold_REASON_ORDER {
+		t.Error("the hold has ended")
+	}
+}

@@ -75,15 +75,15 @@ fleetwave_forget() {
 }
 
 kill() {
-	[[ " $* " =~ [\ -](0|(SIG)?(HUP|USR.|STOP|CONT))\  ]] || fleetwave_forget "$@"
+	[[ " $* " =~ [\ -](0|(SIG)?(HUP|USR.|STOP|CONT))\  ]] || { fleetwave_kills_unseen=true && fleetwave_forget "$@"; }
 	builtin kill "$@"
 }
 
-# A script that has a command which kills may do so from any process. So the jobs that it does not wait for by id do not fail by SIGKILL or SIGTERM.
+# Once the script has killed anything, or if it may have from another process, the jobs that it does not wait for by id do not fail by SIGKILL or SIGTERM.
 fleetwave_wait() {
 	local status=0
 	builtin wait "$1" || status=$?
-	[[ $fleetwave_kills == true && ($status == 137 || $status == 143) ]] || return "$status"
+	[[ $fleetwave_kills_unseen == true && ($status == 137 || $status == 143) ]] || return "$status"
 }
 
 # Bash's own tells only how the last job that it is given has ended.

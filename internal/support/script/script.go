@@ -56,7 +56,7 @@ func Args(text string, purpose Purpose) ([]string, error) {
 	if c.hasJobs {
 		c.insert(uint(len(text)), "\nfleetwave_end")
 	}
-	script := fmt.Sprintf(`eval "$1"; shift; fleetwave_kills=%t; %s`, c.kills, c.checked())
+	script := fmt.Sprintf(`eval "$1"; shift; fleetwave_kills=%t fleetwave_kills_unseen=%t; %s`, c.kills, killsUnseen(file), c.checked())
 	return []string{"bash", "-e", "-o", "pipefail", "-O", "inherit_errexit", "-O", "expand_aliases", "-c", script, "bash", checks}, nil
 }
 
@@ -82,6 +82,14 @@ type place struct {
 
 func (p place) condition() place {
 	return place{leave: p.leave, lax: true, tested: true, ignored: p.ignored, asked: p.asked, last: true}
+}
+
+// takesAnswerOf reports whether the last command of a pipeline answers a question, which a writer's failure must not turn round.
+func (p place) takesAnswerOf(reader *syntax.Stmt) bool {
+	if p.asked {
+		return !calls(reader, "tee", "cat", "head", "tail", "sed")
+	}
+	return p.tested && !p.ignored && isQuietGrep(reader)
 }
 
 func (p place) question() place {
@@ -138,7 +146,7 @@ func (c *checker) list(stmts []*syntax.Stmt, p place) {
 
 // takesStatus reports whether a statement deals with the failure of the one before it, as `return $?` does.
 func (c *checker) takesStatus(stmt *syntax.Stmt) bool {
-	return (isTest(stmt) || calls(stmt, "return", "exit")) && strings.Contains(c.text[start(stmt):end(stmt)], "$?")
+	return (isTest(stmt) || isAssignment(stmt) || calls(stmt, "return", "exit")) && strings.Contains(c.text[start(stmt):end(stmt)], "$?")
 }
 
 // line takes one statement of a list, and sees that nothing runs after its failure.
@@ -184,7 +192,7 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 	if stmt.Negated && (!p.tested || p.handled) {
 		p = p.question()
 	}
-	if cmd, ok := stmt.Cmd.(*syntax.BinaryCmd); ok && isPipe(cmd) && p.asked && !calls(cmd.Y, "tee", "cat", "head", "tail", "sed") {
+	if cmd, ok := stmt.Cmd.(*syntax.BinaryCmd); ok && isPipe(cmd) && p.takesAnswerOf(cmd.Y) {
 		c.insert(afterNegation(stmt), " { ")
 		defer c.insert(end(stmt), fmt.Sprintf(`; fleetwave_answer $? "${PIPESTATUS[-1]}" %d; }`, stmt.Pos().Line()))
 	}

@@ -197,6 +197,11 @@ func TestAFailureDoesNotPassForAnAnswer(t *testing.T) {
 		`[ -z "$(false)" ] || echo skipped`:                                                 "end",
 		"bad | grep FAILED >/dev/null && exit 1 || true":                                    fails,
 		"f() { false; return $?; }; g() { false; [ $? = 0 ]; }; if f || g; then exit 1; fi": "end",
+		"bad | grep -q FAILED || passed=yes":                                                fails,
+		"while bad | grep -q FAILED; do exit 1; done":                                       fails,
+		`trap 'kill $server || true' EXIT; sh -c 'kill -9 $$' & wait`:                       fails,
+		"f() { false; status=$?; return $status; }; if f; then exit 1; fi":                  "end",
+		"n=$(bad | grep -c FAILED) || true; echo $n":                                        "1 end",
 		"alias say=echo\nsay a":                                                             "a end",
 	} {
 		if got := run(t, "bad() { echo FAILED; false; }\n"+text+"\necho end", Build); got != want {

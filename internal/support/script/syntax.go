@@ -1,6 +1,8 @@
 package script
 
 import (
+	"path"
+	"regexp"
 	"slices"
 
 	"mvdan.cc/sh/v3/syntax"
@@ -199,4 +201,39 @@ func givesUp(stmt *syntax.Stmt) bool {
 func endsInPipe(stmt *syntax.Stmt) bool {
 	cmd, ok := stmt.Cmd.(*syntax.BinaryCmd)
 	return ok && (isPipe(cmd) || endsInPipe(cmd.Y))
+}
+
+// killsUnseen reports whether a script may kill a job other than by the `kill` of the shell that has started it.
+func killsUnseen(file *syntax.File) (found bool) {
+	look := func(within syntax.Node, names ...string) {
+		syntax.Walk(within, func(node syntax.Node) bool {
+			word, ok := node.(*syntax.Lit)
+			found = found || ok && slices.Contains(names, path.Base(word.Value))
+			return true
+		})
+	}
+	look(file, "pkill", "killall")
+	syntax.Walk(file, func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case *syntax.Subshell:
+			look(node, "kill")
+		case *syntax.BinaryCmd:
+			if isPipe(node) {
+				look(node, "kill")
+			}
+		case *syntax.CallExpr:
+			if !calls(&syntax.Stmt{Cmd: node}, "kill") {
+				look(node, "kill")
+			}
+		}
+		return true
+	})
+	return found
+}
+
+var quietOption = regexp.MustCompile(`^(-[a-zA-Z]*q[a-zA-Z]*|--quiet|--silent)$`)
+
+func isQuietGrep(stmt *syntax.Stmt) bool {
+	isQuiet := func(word *syntax.Word) bool { return quietOption.MatchString(word.Lit()) }
+	return calls(stmt, "grep", "egrep", "fgrep", "rg") && slices.ContainsFunc(stmt.Cmd.(*syntax.CallExpr).Args, isQuiet)
 }

@@ -1,0 +1,23 @@
+# ME9. A grep for failures is turned round before `||` and in a loop
+
+Found by a tester (a model), in "mends".
+
+## How it showed
+
+With `./tests | grep -q FAILED || passed=yes`, a failing commit went live.
+
+## Cause
+
+That of TR60.
+
+## Fix
+
+Its rule holds for every condition whose pipeline ends in `grep -q`. Taking every grep failed sound scripts, as with `n=$(diff a b | grep -c x) || true`.
+
+## Cost
+
+None.
+
+## Test
+
+`TestAFailureDoesNotPassForAnAnswer` in internal/support/script.
