@@ -36,8 +36,8 @@ func awaitFix(ctx context.Context, cmd *api.Command) error {
 }
 
 func (t *term) checkMended(cmd *api.Command) (patience time.Duration, err error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.machine.Lock()
+	defer t.machine.Unlock()
 	svc, absent := t.state.Service(cmd.Service)
 	if _, answered := t.state.Answered(cmd); answered || absent != nil {
 		return 0, nil
