@@ -81,3 +81,12 @@ The same reader found that `.ci/run` would have passed without some parts if `ta
 
 `consensus.TestOnRealSocketsAndDisks` is no longer parallel. It ran in real time beside fifteen tests in virtual time, in one process, and had failed twice for that.
 CI now compiles everything first, gives the tests in virtual time a quarter of the cores, and bounds the fleets on the rest.
+
+The first run of that arrangement, at b7c1626c on 32 idle cores, took 39 minutes. It had four failures:
+
+| Failure | Cause |
+|---|---|
+| `mistakes`, in all three parts | The last fix before the run had `ship` ask the controllers before it looked at its path. |
+| `snapshots`, from outside | [OR73](bugs/OR73-a-thaw-crashed-the-leader.md), a crash. |
+| `web.TestAnOrderIsRefusedInAnotherStateThanThePageShowed` | The product (DB9). A problem reached the page before its status, so its button named no pause. |
+| `test-others` did not start | `knownbugs/run` had left Go files among the logs, inside the module. That part was then run by hand, beside the rest. |
