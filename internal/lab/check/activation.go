@@ -131,7 +131,9 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 	couldRun := func(n *rollout) bool { return !r.mayHaveFailed(h, n, a.until) && !r.mayStillFetch(h, n, a) }
 	awaited := slices.ContainsFunc(newer, func(n *rollout) bool { return r.mayStillFetch(h, n, a) })
 	ranIt := slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == o.build() && p.started < a.forked })
-	if slices.ContainsFunc(newer, couldRun) || len(newer) > 1 && !awaited || len(newer) >= namedGoodReleases && !ranIt {
+	// The fallback is the newest other build, however many settings the goal's build has had since.
+	pastFallback := slices.ContainsFunc(newer, func(n *rollout) bool { return n.build() != newer[0].build() })
+	if slices.ContainsFunc(newer, couldRun) || pastFallback && !awaited || len(newer) >= namedGoodReleases && !ranIt {
 		return "P4", "although its goal was rollout " + newer[len(newer)-1].Id
 	}
 	return "", ""

@@ -87,7 +87,12 @@ func TestARepeatedReleaseKeepsItsFallback(t *testing.T) {
 		return s.call(16, "StartRollout", history.OK, &api.StartRolloutRequest{Key: "again", Build: "new"}, o).succeeds(19, "again").
 			fault(30, 30, scenario.Kill, scenario.Program, h1).runs(31, "old", h1)
 	}
-	judgeAll(t, map[string]telling{"the same release": {fallsBack(""), ""}, "other settings": {fallsBack("other"), "P4.*although.*\nP4"}})
+	pastIt := newStory().ship(10, "new").runs(11, "new", h1, h2).succeeds(15, "new").
+		ship(16, "newer").runs(17, "newer", h1, h2).succeeds(21, "newer").
+		fault(30, 30, scenario.Kill, scenario.Program, h1).runs(31, "old", h1)
+	judgeAll(t, map[string]telling{
+		"the same release": {fallsBack(""), ""}, "other settings": {fallsBack("other"), ""}, "another build": {pastIt, "P4.*although.*\nP4"},
+	})
 }
 
 func TestABuildThatWasReadyMayBeUnreadyOnlyAfterAStoresRestart(t *testing.T) {
