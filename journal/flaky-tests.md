@@ -90,3 +90,10 @@ The first run of that arrangement, at b7c1626c on 32 idle cores, took 39 minutes
 | `snapshots`, from outside | [OR73](bugs/OR73-a-thaw-crashed-the-leader.md), a crash. |
 | `web.TestAnOrderIsRefusedInAnotherStateThanThePageShowed` | The product (DB9). A problem reached the page before its status, so its button named no pause. |
 | `test-others` did not start | `knownbugs/run` had left Go files among the logs, inside the module. That part was then run by hand, beside the rest. |
+
+The second run, at 270e3827, failed only `TestChaosWithEverythingMixed`, in two ways.
+
+- **P4, a host started an older build.** That showed again in three of four runs. The fallback is now the newest other build, and the checker still counted releases. It now counts builds, and passes 3 of those three records.
+  A second reader (a model) accepted that, and noted that the checker does not know that a fallback may move no port, user or data.
+- **P6, a rollout was running at the end.** That did not show in those four runs, and CI had not kept the history. **Its cause is not known.** The work at 0a591e6a failed in the same way.
+  By reading, the lab takes a service's last state only once all others are at rest too, so a rollout can begin in between.
