@@ -510,6 +510,7 @@ type SupervisorOrder struct {
 	//	*SupervisorOrder_HandOver
 	//	*SupervisorOrder_Kill
 	//	*SupervisorOrder_SetDrain
+	//	*SupervisorOrder_Accept
 	Order isSupervisorOrder_Order `protobuf_oneof:"order"`
 	// Set on a stop order whose purpose is to let another program start.
 	MakeWay       *MakeWay `protobuf:"bytes,6,opt,name=make_way,json=makeWay,proto3" json:"make_way,omitempty"`
@@ -633,6 +634,15 @@ func (x *SupervisorOrder) GetSetDrain() *SetDrain {
 	return nil
 }
 
+func (x *SupervisorOrder) GetAccept() uint64 {
+	if x != nil {
+		if x, ok := x.Order.(*SupervisorOrder_Accept); ok {
+			return x.Accept
+		}
+	}
+	return 0
+}
+
 func (x *SupervisorOrder) GetMakeWay() *MakeWay {
 	if x != nil {
 		return x.MakeWay
@@ -680,6 +690,11 @@ type SupervisorOrder_SetDrain struct {
 	SetDrain *SetDrain `protobuf:"bytes,700,opt,name=set_drain,json=setDrain,proto3,oneof"`
 }
 
+type SupervisorOrder_Accept struct {
+	// This program's release has succeeded, so it is a candidate no longer.
+	Accept uint64 `protobuf:"varint,701,opt,name=accept,proto3,oneof"`
+}
+
 func (*SupervisorOrder_Start) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_Switch) isSupervisorOrder_Order() {}
@@ -695,6 +710,8 @@ func (*SupervisorOrder_HandOver) isSupervisorOrder_Order() {}
 func (*SupervisorOrder_Kill) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_SetDrain) isSupervisorOrder_Order() {}
+
+func (*SupervisorOrder_Accept) isSupervisorOrder_Order() {}
 
 // Gives a program the run.drain of newer settings than its own.
 type SetDrain struct {
@@ -1242,7 +1259,9 @@ type SupervisorState struct {
 	// Deprecated: Marked as deprecated in host.proto.
 	OwnSockets bool `protobuf:"varint,13,opt,name=own_sockets,json=ownSockets,proto3" json:"own_sockets,omitempty"`
 	// In the last day, a program was killed here because it had not exited by the end of its drain.
-	HasKilled     bool `protobuf:"varint,620,opt,name=has_killed,json=hasKilled,proto3" json:"has_killed,omitempty"`
+	HasKilled bool `protobuf:"varint,620,opt,name=has_killed,json=hasKilled,proto3" json:"has_killed,omitempty"`
+	// It obeys SetDrain, and counts the files of a home as data. One of an earlier version may kill a program that is saving.
+	WaitsForData  bool `protobuf:"varint,700,opt,name=waits_for_data,json=waitsForData,proto3" json:"waits_for_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1344,6 +1363,13 @@ func (x *SupervisorState) GetOwnSockets() bool {
 func (x *SupervisorState) GetHasKilled() bool {
 	if x != nil {
 		return x.HasKilled
+	}
+	return false
+}
+
+func (x *SupervisorState) GetWaitsForData() bool {
+	if x != nil {
+		return x.WaitsForData
 	}
 	return false
 }
@@ -1465,8 +1491,12 @@ type Program struct {
 	NewerDrain *Drain `protobuf:"bytes,700,opt,name=newer_drain,json=newerDrain,proto3" json:"newer_drain,omitempty"`
 	// With run.stop_signal_to: main, its other processes have yet to be sent the signal.
 	OthersAwaitSignal bool `protobuf:"varint,701,opt,name=others_await_signal,json=othersAwaitSignal,proto3" json:"others_await_signal,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// It is being stopped, and its home has files, which count as data.
+	HomeInUse bool `protobuf:"varint,702,opt,name=home_in_use,json=homeInUse,proto3" json:"home_in_use,omitempty"`
+	// It was started as a candidate, and has not been accepted since.
+	Candidate     bool `protobuf:"varint,703,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Program) Reset() {
@@ -1657,6 +1687,20 @@ func (x *Program) GetNewerDrain() *Drain {
 func (x *Program) GetOthersAwaitSignal() bool {
 	if x != nil {
 		return x.OthersAwaitSignal
+	}
+	return false
+}
+
+func (x *Program) GetHomeInUse() bool {
+	if x != nil {
+		return x.HomeInUse
+	}
+	return false
+}
+
+func (x *Program) GetCandidate() bool {
+	if x != nil {
+		return x.Candidate
 	}
 	return false
 }
@@ -1969,7 +2013,7 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"ProgramLog\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12+\n" +
-	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\x9c\x03\n" +
+	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\xb7\x03\n" +
 	"\x0fSupervisorOrder\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.fleetwave.v1.StartProgramH\x00R\x05start\x125\n" +
@@ -1979,7 +2023,8 @@ const file_host_proto_rawDesc = "" +
 	"\x05renew\x18\a \x01(\v2\x19.fleetwave.v1.RenewPermitH\x00R\x05renew\x12\x1d\n" +
 	"\thand_over\x18\b \x01(\tH\x00R\bhandOver\x12\x15\n" +
 	"\x04kill\x18\xec\x04 \x01(\x04H\x00R\x04kill\x126\n" +
-	"\tset_drain\x18\xbc\x05 \x01(\v2\x16.fleetwave.v1.SetDrainH\x00R\bsetDrain\x120\n" +
+	"\tset_drain\x18\xbc\x05 \x01(\v2\x16.fleetwave.v1.SetDrainH\x00R\bsetDrain\x12\x19\n" +
+	"\x06accept\x18\xbd\x05 \x01(\x04H\x00R\x06accept\x120\n" +
 	"\bmake_way\x18\x06 \x01(\v2\x15.fleetwave.v1.MakeWayR\amakeWayB\a\n" +
 	"\x05order\"O\n" +
 	"\bSetDrain\x12\x18\n" +
@@ -2026,7 +2071,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
-	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xef\x02\n" +
+	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\x96\x03\n" +
 	"\x0fSupervisorState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x13\n" +
@@ -2040,13 +2085,14 @@ const file_host_proto_rawDesc = "" +
 	"\vown_sockets\x18\r \x01(\bB\x02\x18\x01R\n" +
 	"ownSockets\x12\x1e\n" +
 	"\n" +
-	"has_killed\x18\xec\x04 \x01(\bR\thasKilled\"\xc8\x01\n" +
+	"has_killed\x18\xec\x04 \x01(\bR\thasKilled\x12%\n" +
+	"\x0ewaits_for_data\x18\xbc\x05 \x01(\bR\fwaitsForData\"\xc8\x01\n" +
 	"\x0eReleaseTraffic\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xf5\a\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xb5\b\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -2074,7 +2120,9 @@ const file_host_proto_rawDesc = "" +
 	"\aoverdue\x18\xee\x04 \x01(\bR\aoverdue\x125\n" +
 	"\vnewer_drain\x18\xbc\x05 \x01(\v2\x13.fleetwave.v1.DrainR\n" +
 	"newerDrain\x12/\n" +
-	"\x13others_await_signal\x18\xbd\x05 \x01(\bR\x11othersAwaitSignal\"{\n" +
+	"\x13others_await_signal\x18\xbd\x05 \x01(\bR\x11othersAwaitSignal\x12\x1f\n" +
+	"\vhome_in_use\x18\xbe\x05 \x01(\bR\thomeInUse\x12\x1d\n" +
+	"\tcandidate\x18\xbf\x05 \x01(\bR\tcandidate\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +
@@ -2230,6 +2278,7 @@ func file_host_proto_init() {
 		(*SupervisorOrder_HandOver)(nil),
 		(*SupervisorOrder_Kill)(nil),
 		(*SupervisorOrder_SetDrain)(nil),
+		(*SupervisorOrder_Accept)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
