@@ -4839,7 +4839,9 @@ type BackupPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// In the first part of a restore.
-	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// In the first part of a restore: stores that do not answer, and that the operator knows to be down.
+	StoresDown    []string `protobuf:"bytes,590,rep,name=stores_down,json=storesDown,proto3" json:"stores_down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4886,6 +4888,13 @@ func (x *BackupPart) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *BackupPart) GetStoresDown() []string {
+	if x != nil {
+		return x.StoresDown
+	}
+	return nil
 }
 
 type KeepRequest struct {
@@ -8229,11 +8238,13 @@ const file_control_proto_rawDesc = "" +
 	"\rACTION_REMOVE\x10\x03\"\x1f\n" +
 	"\vKeysRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"\x0f\n" +
-	"\rBackupRequest\"8\n" +
+	"\rBackupRequest\"Z\n" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xca\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12 \n" +
+	"\vstores_down\x18\xce\x04 \x03(\tR\n" +
+	"storesDown\"\xca\x01\n" +
 	"\vKeepRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +

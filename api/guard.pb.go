@@ -39,7 +39,9 @@ type GuardCall struct {
 	MemberListVersion uint64  `protobuf:"varint,6,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"`
 	MemberList        *Signed `protobuf:"bytes,7,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
 	// With a probe, asks a controller not to stand for election for a few seconds, since the leader is making way for another.
-	Abstain       bool `protobuf:"varint,8,opt,name=abstain,proto3" json:"abstain,omitempty"`
+	Abstain bool `protobuf:"varint,8,opt,name=abstain,proto3" json:"abstain,omitempty"`
+	// With a mark, for a witness to keep in memory.
+	ClockNote     *ClockNote `protobuf:"bytes,590,opt,name=clock_note,json=clockNote,proto3" json:"clock_note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (x *GuardCall) GetAbstain() bool {
 		return x.Abstain
 	}
 	return false
+}
+
+func (x *GuardCall) GetClockNote() *ClockNote {
+	if x != nil {
+		return x.ClockNote
+	}
+	return nil
 }
 
 type GuardReply struct {
@@ -257,7 +266,9 @@ type Standing struct {
 	// The highest Snapshot.version that it supports.
 	StateVersion uint32 `protobuf:"varint,500,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	// It stores the log and votes, but would step down if it were elected.
-	CannotLead    bool `protobuf:"varint,501,opt,name=cannot_lead,json=cannotLead,proto3" json:"cannot_lead,omitempty"`
+	CannotLead bool `protobuf:"varint,501,opt,name=cannot_lead,json=cannotLead,proto3" json:"cannot_lead,omitempty"`
+	// Its log ends with a restore that an operator has just ordered.
+	JustRestored  bool `protobuf:"varint,590,opt,name=just_restored,json=justRestored,proto3" json:"just_restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +397,13 @@ func (x *Standing) GetStateVersion() uint32 {
 func (x *Standing) GetCannotLead() bool {
 	if x != nil {
 		return x.CannotLead
+	}
+	return false
+}
+
+func (x *Standing) GetJustRestored() bool {
+	if x != nil {
+		return x.JustRestored
 	}
 	return false
 }
@@ -530,7 +548,13 @@ type Testimony struct {
 	// The mark with the highest term.
 	Fence *Signed `protobuf:"bytes,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Set only if it does not know.
-	Nonce         []byte `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce []byte       `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Now   *WitnessTime `protobuf:"bytes,590,opt,name=now,proto3" json:"now,omitempty"`
+	// The last one of the highest term since the witness started, and its boot clock when that came.
+	ClockNote *ClockNote `protobuf:"bytes,591,opt,name=clock_note,json=clockNote,proto3" json:"clock_note,omitempty"`
+	NotedNs   int64      `protobuf:"varint,592,opt,name=noted_ns,json=notedNs,proto3" json:"noted_ns,omitempty"`
+	// How many marks leaders have sent it since it started, repeats included.
+	MarksReceived uint64 `protobuf:"varint,593,opt,name=marks_received,json=marksReceived,proto3" json:"marks_received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,11 +610,146 @@ func (x *Testimony) GetNonce() []byte {
 	return nil
 }
 
+func (x *Testimony) GetNow() *WitnessTime {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
+func (x *Testimony) GetClockNote() *ClockNote {
+	if x != nil {
+		return x.ClockNote
+	}
+	return nil
+}
+
+func (x *Testimony) GetNotedNs() int64 {
+	if x != nil {
+		return x.NotedNs
+	}
+	return 0
+}
+
+func (x *Testimony) GetMarksReceived() uint64 {
+	if x != nil {
+		return x.MarksReceived
+	}
+	return 0
+}
+
+// A reading of a witness's boot clock.
+type WitnessTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Drawn when the witness starts. Readings of different runs cannot be compared.
+	Run           uint64 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	BootNs        int64  `protobuf:"varint,2,opt,name=boot_ns,json=bootNs,proto3" json:"boot_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessTime) Reset() {
+	*x = WitnessTime{}
+	mi := &file_guard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessTime) ProtoMessage() {}
+
+func (x *WitnessTime) ProtoReflect() protoreflect.Message {
+	mi := &file_guard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessTime.ProtoReflect.Descriptor instead.
+func (*WitnessTime) Descriptor() ([]byte, []int) {
+	return file_guard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WitnessTime) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *WitnessTime) GetBootNs() int64 {
+	if x != nil {
+		return x.BootNs
+	}
+	return 0
+}
+
+// Bounds on a leader's clock, which held at some moment after a witness had read its own.
+type ClockNote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bounds        *ClockBounds           `protobuf:"bytes,1,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	After         *WitnessTime           `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockNote) Reset() {
+	*x = ClockNote{}
+	mi := &file_guard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockNote) ProtoMessage() {}
+
+func (x *ClockNote) ProtoReflect() protoreflect.Message {
+	mi := &file_guard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockNote.ProtoReflect.Descriptor instead.
+func (*ClockNote) Descriptor() ([]byte, []int) {
+	return file_guard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ClockNote) GetBounds() *ClockBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *ClockNote) GetAfter() *WitnessTime {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 var File_guard_proto protoreflect.FileDescriptor
 
 const file_guard_proto_rawDesc = "" +
 	"\n" +
-	"\vguard.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\x86\x02\n" +
+	"\vguard.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\xbf\x02\n" +
 	"\tGuardCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x14\n" +
@@ -600,7 +759,9 @@ const file_guard_proto_rawDesc = "" +
 	"\x13member_list_version\x18\x06 \x01(\x04R\x11memberListVersion\x125\n" +
 	"\vmember_list\x18\a \x01(\v2\x14.fleetwave.v1.SignedR\n" +
 	"memberList\x12\x18\n" +
-	"\aabstain\x18\b \x01(\bR\aabstain\"\xd4\x02\n" +
+	"\aabstain\x18\b \x01(\bR\aabstain\x127\n" +
+	"\n" +
+	"clock_note\x18\xce\x04 \x01(\v2\x17.fleetwave.v1.ClockNoteR\tclockNote\"\xd4\x02\n" +
 	"\n" +
 	"GuardReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -611,7 +772,7 @@ const file_guard_proto_rawDesc = "" +
 	"\x13member_list_version\x18\x06 \x01(\x04R\x11memberListVersion\x125\n" +
 	"\vmember_list\x18\a \x01(\v2\x14.fleetwave.v1.SignedR\n" +
 	"memberList\x12:\n" +
-	"\x19saved_member_list_version\x18\xd8\x04 \x01(\x04R\x16savedMemberListVersion\"\x96\x03\n" +
+	"\x19saved_member_list_version\x18\xd8\x04 \x01(\x04R\x16savedMemberListVersion\"\xbc\x03\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -630,7 +791,8 @@ const file_guard_proto_rawDesc = "" +
 	"\x05links\x18\x14 \x03(\tR\x05links\x12$\n" +
 	"\rstate_version\x18\xf4\x03 \x01(\rR\fstateVersion\x12 \n" +
 	"\vcannot_lead\x18\xf5\x03 \x01(\bR\n" +
-	"cannotLead\"U\n" +
+	"cannotLead\x12$\n" +
+	"\rjust_restored\x18\xce\x04 \x01(\bR\fjustRestored\"U\n" +
 	"\vClockBounds\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\bleast_ns\x18\x02 \x01(\x03R\aleastNs\x12\x17\n" +
@@ -639,11 +801,22 @@ const file_guard_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +
 	"\twitnesses\x18\x03 \x03(\tR\twitnesses\x12,\n" +
-	"\x11store_retirements\x18\xe4\x05 \x01(\rR\x10storeRetirements\"w\n" +
+	"\x11store_retirements\x18\xe4\x05 \x01(\rR\x10storeRetirements\"\xa2\x02\n" +
 	"\tTestimony\x12(\n" +
 	"\x04mark\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04mark\x12*\n" +
 	"\x05fence\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\x05fence\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\fR\x05nonceB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12,\n" +
+	"\x03now\x18\xce\x04 \x01(\v2\x19.fleetwave.v1.WitnessTimeR\x03now\x127\n" +
+	"\n" +
+	"clock_note\x18\xcf\x04 \x01(\v2\x17.fleetwave.v1.ClockNoteR\tclockNote\x12\x1a\n" +
+	"\bnoted_ns\x18\xd0\x04 \x01(\x03R\anotedNs\x12&\n" +
+	"\x0emarks_received\x18\xd1\x04 \x01(\x04R\rmarksReceived\"8\n" +
+	"\vWitnessTime\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x17\n" +
+	"\aboot_ns\x18\x02 \x01(\x03R\x06bootNs\"o\n" +
+	"\tClockNote\x121\n" +
+	"\x06bounds\x18\x01 \x01(\v2\x19.fleetwave.v1.ClockBoundsR\x06bounds\x12/\n" +
+	"\x05after\x18\x02 \x01(\v2\x19.fleetwave.v1.WitnessTimeR\x05afterB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_guard_proto_rawDescOnce sync.Once
@@ -657,7 +830,7 @@ func file_guard_proto_rawDescGZIP() []byte {
 	return file_guard_proto_rawDescData
 }
 
-var file_guard_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_guard_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_guard_proto_goTypes = []any{
 	(*GuardCall)(nil),   // 0: fleetwave.v1.GuardCall
 	(*GuardReply)(nil),  // 1: fleetwave.v1.GuardReply
@@ -665,22 +838,29 @@ var file_guard_proto_goTypes = []any{
 	(*ClockBounds)(nil), // 3: fleetwave.v1.ClockBounds
 	(*Mark)(nil),        // 4: fleetwave.v1.Mark
 	(*Testimony)(nil),   // 5: fleetwave.v1.Testimony
-	(*Signed)(nil),      // 6: fleetwave.v1.Signed
+	(*WitnessTime)(nil), // 6: fleetwave.v1.WitnessTime
+	(*ClockNote)(nil),   // 7: fleetwave.v1.ClockNote
+	(*Signed)(nil),      // 8: fleetwave.v1.Signed
 }
 var file_guard_proto_depIdxs = []int32{
-	6, // 0: fleetwave.v1.GuardCall.mark:type_name -> fleetwave.v1.Signed
-	6, // 1: fleetwave.v1.GuardCall.member_list:type_name -> fleetwave.v1.Signed
-	2, // 2: fleetwave.v1.GuardReply.standing:type_name -> fleetwave.v1.Standing
-	5, // 3: fleetwave.v1.GuardReply.testimony:type_name -> fleetwave.v1.Testimony
-	6, // 4: fleetwave.v1.GuardReply.member_list:type_name -> fleetwave.v1.Signed
-	3, // 5: fleetwave.v1.Standing.clock:type_name -> fleetwave.v1.ClockBounds
-	6, // 6: fleetwave.v1.Testimony.mark:type_name -> fleetwave.v1.Signed
-	6, // 7: fleetwave.v1.Testimony.fence:type_name -> fleetwave.v1.Signed
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8,  // 0: fleetwave.v1.GuardCall.mark:type_name -> fleetwave.v1.Signed
+	8,  // 1: fleetwave.v1.GuardCall.member_list:type_name -> fleetwave.v1.Signed
+	7,  // 2: fleetwave.v1.GuardCall.clock_note:type_name -> fleetwave.v1.ClockNote
+	2,  // 3: fleetwave.v1.GuardReply.standing:type_name -> fleetwave.v1.Standing
+	5,  // 4: fleetwave.v1.GuardReply.testimony:type_name -> fleetwave.v1.Testimony
+	8,  // 5: fleetwave.v1.GuardReply.member_list:type_name -> fleetwave.v1.Signed
+	3,  // 6: fleetwave.v1.Standing.clock:type_name -> fleetwave.v1.ClockBounds
+	8,  // 7: fleetwave.v1.Testimony.mark:type_name -> fleetwave.v1.Signed
+	8,  // 8: fleetwave.v1.Testimony.fence:type_name -> fleetwave.v1.Signed
+	6,  // 9: fleetwave.v1.Testimony.now:type_name -> fleetwave.v1.WitnessTime
+	7,  // 10: fleetwave.v1.Testimony.clock_note:type_name -> fleetwave.v1.ClockNote
+	3,  // 11: fleetwave.v1.ClockNote.bounds:type_name -> fleetwave.v1.ClockBounds
+	6,  // 12: fleetwave.v1.ClockNote.after:type_name -> fleetwave.v1.WitnessTime
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_guard_proto_init() }
@@ -695,7 +875,7 @@ func file_guard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_guard_proto_rawDesc), len(file_guard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

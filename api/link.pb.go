@@ -1427,7 +1427,11 @@ type Greeting struct {
 	// The highest Node.version that the sender has.
 	DirectoryVersion uint64 `protobuf:"varint,1,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// In the first greeting: the member list as the sender last had it from a leader, for controllers that have lost theirs.
-	MemberList    *Signed `protobuf:"bytes,2,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
+	MemberList *Signed `protobuf:"bytes,2,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
+	// In the first greeting: where the sender now listens, if it has moved and no leader has recorded that.
+	MovedTo string `protobuf:"bytes,590,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
+	// In the first greeting: the connection passes through another controller, since the sender cannot reach this one.
+	ByDetour      bool `protobuf:"varint,591,opt,name=by_detour,json=byDetour,proto3" json:"by_detour,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1474,6 +1478,20 @@ func (x *Greeting) GetMemberList() *Signed {
 		return x.MemberList
 	}
 	return nil
+}
+
+func (x *Greeting) GetMovedTo() string {
+	if x != nil {
+		return x.MovedTo
+	}
+	return ""
+}
+
+func (x *Greeting) GetByDetour() bool {
+	if x != nil {
+		return x.ByDetour
+	}
+	return false
 }
 
 // The leader sends one of these at least twice a second, and expects a message back as often. The first on a connection
@@ -2527,11 +2545,13 @@ const file_link_proto_rawDesc = "" +
 	"\asummary\x18\x02 \x01(\v2\x15.fleetwave.v1.SummaryR\asummary\x12*\n" +
 	"\x04asks\x18\x03 \x01(\v2\x16.fleetwave.v1.AskBatchR\x04asks\x120\n" +
 	"\x06proofs\x18\x04 \x03(\v2\x18.fleetwave.v1.ProofBatchR\x06proofs\x125\n" +
-	"\tinventory\x18\x05 \x01(\v2\x17.fleetwave.v1.InventoryR\tinventory\"n\n" +
+	"\tinventory\x18\x05 \x01(\v2\x17.fleetwave.v1.InventoryR\tinventory\"\xa8\x01\n" +
 	"\bGreeting\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x125\n" +
 	"\vmember_list\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\n" +
-	"memberList\"\x80\x04\n" +
+	"memberList\x12\x1a\n" +
+	"\bmoved_to\x18\xce\x04 \x01(\tR\amovedTo\x12\x1c\n" +
+	"\tby_detour\x18\xcf\x04 \x01(\bR\bbyDetour\"\x80\x04\n" +
 	"\n" +
 	"FromLeader\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x125\n" +
