@@ -4413,9 +4413,11 @@ type DescribeResponse struct {
 	// Set by the leader only: the relays and stores that are connected to it.
 	Linked []string `protobuf:"bytes,9,rep,name=linked,proto3" json:"linked,omitempty"`
 	// Those of them that are stores, and cannot keep builds. See Inventory.failing.
-	FailingStores    []string `protobuf:"bytes,410,rep,name=failing_stores,json=failingStores,proto3" json:"failing_stores,omitempty"`
-	HostCount        uint32   `protobuf:"varint,10,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
-	PresentHostCount uint32   `protobuf:"varint,11,opt,name=present_host_count,json=presentHostCount,proto3" json:"present_host_count,omitempty"`
+	FailingStores []string `protobuf:"bytes,410,rep,name=failing_stores,json=failingStores,proto3" json:"failing_stores,omitempty"`
+	// By store, how many builds it has yet to get back. See Inventory.behind.
+	StoresBehind     map[string]uint32 `protobuf:"bytes,411,rep,name=stores_behind,json=storesBehind,proto3" json:"stores_behind,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	HostCount        uint32            `protobuf:"varint,10,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	PresentHostCount uint32            `protobuf:"varint,11,opt,name=present_host_count,json=presentHostCount,proto3" json:"present_host_count,omitempty"`
 	// The controllers that have a vote, as far as this one knows.
 	Voters []string `protobuf:"bytes,20,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Why this leader cannot make its decisions durable, and so cannot publish them. Empty if it can.
@@ -4541,6 +4543,13 @@ func (x *DescribeResponse) GetLinked() []string {
 func (x *DescribeResponse) GetFailingStores() []string {
 	if x != nil {
 		return x.FailingStores
+	}
+	return nil
+}
+
+func (x *DescribeResponse) GetStoresBehind() map[string]uint32 {
+	if x != nil {
+		return x.StoresBehind
 	}
 	return nil
 }
@@ -8176,7 +8185,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04what\x18\x03 \x01(\tR\x04what\x12\x19\n" +
 	"\adropped\x18\xc4\x04 \x01(\rR\adropped\"\x11\n" +
-	"\x0fDescribeRequest\"\xc1\v\n" +
+	"\x0fDescribeRequest\"\xda\f\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x16\n" +
@@ -8188,7 +8197,8 @@ const file_control_proto_rawDesc = "" +
 	"wallUnixMs\x12,\n" +
 	"\aservers\x18\b \x03(\v2\x12.fleetwave.v1.NodeR\aservers\x12\x16\n" +
 	"\x06linked\x18\t \x03(\tR\x06linked\x12&\n" +
-	"\x0efailing_stores\x18\x9a\x03 \x03(\tR\rfailingStores\x12\x1d\n" +
+	"\x0efailing_stores\x18\x9a\x03 \x03(\tR\rfailingStores\x12V\n" +
+	"\rstores_behind\x18\x9b\x03 \x03(\v20.fleetwave.v1.DescribeResponse.StoresBehindEntryR\fstoresBehind\x12\x1d\n" +
 	"\n" +
 	"host_count\x18\n" +
 	" \x01(\rR\thostCount\x12,\n" +
@@ -8206,7 +8216,10 @@ const file_control_proto_rawDesc = "" +
 	"\x13cannot_lead_because\x18\xf5\x03 \x01(\tR\x11cannotLeadBecause\x12\x18\n" +
 	"\atoo_old\x18\xd8\x04 \x03(\tR\x06tooOld\x12S\n" +
 	"\fcloned_hosts\x18\xd9\x04 \x03(\v2/.fleetwave.v1.DescribeResponse.ClonedHostsEntryR\vclonedHosts\x12#\n" +
-	"\rleader_is_new\x18\xa8\x05 \x01(\bR\vleaderIsNew\x1a@\n" +
+	"\rleader_is_new\x18\xa8\x05 \x01(\bR\vleaderIsNew\x1a?\n" +
+	"\x11StoresBehindEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a@\n" +
 	"\x12AgentVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aE\n" +
@@ -8598,7 +8611,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 109)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -8702,267 +8715,269 @@ var file_control_proto_goTypes = []any{
 	(*FinishCommitRequest)(nil),         // 99: fleetwave.v1.FinishCommitRequest
 	nil,                                 // 100: fleetwave.v1.FetchSecretsResponse.ValuesEntry
 	nil,                                 // 101: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 102: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 103: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 104: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 105: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 106: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 107: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 108: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 109: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 110: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 111: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 112: fleetwave.v1.Stamp
-	(*Release)(nil),                     // 113: fleetwave.v1.Release
-	(*Selector)(nil),                    // 114: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 115: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 116: fleetwave.v1.Signed
-	(*Node)(nil),                        // 117: fleetwave.v1.Node
-	(*Policy)(nil),                      // 118: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 119: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 120: fleetwave.v1.Commit
-	(*CanaryRun)(nil),                   // 121: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 122: fleetwave.v1.Role
-	(*Limits)(nil),                      // 123: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 124: fleetwave.v1.Incident
-	(*Tree)(nil),                        // 125: fleetwave.v1.Tree
-	(*Proposal)(nil),                    // 126: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 127: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 128: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 129: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 130: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 131: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 132: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 133: fleetwave.v1.ListProvidersResponse
+	nil,                                 // 102: fleetwave.v1.DescribeResponse.StoresBehindEntry
+	nil,                                 // 103: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 104: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 105: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 106: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 107: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 108: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 109: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 110: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 111: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 112: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 113: fleetwave.v1.Stamp
+	(*Release)(nil),                     // 114: fleetwave.v1.Release
+	(*Selector)(nil),                    // 115: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 116: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 117: fleetwave.v1.Signed
+	(*Node)(nil),                        // 118: fleetwave.v1.Node
+	(*Policy)(nil),                      // 119: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 120: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 121: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 122: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 123: fleetwave.v1.Role
+	(*Limits)(nil),                      // 124: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 125: fleetwave.v1.Incident
+	(*Tree)(nil),                        // 126: fleetwave.v1.Tree
+	(*Proposal)(nil),                    // 127: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 128: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 129: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 130: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 131: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 132: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 133: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 134: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	111, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	112, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	21,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	21,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	112, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	113, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	10,  // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
 	100, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	111, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	112, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	20,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	21,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	76,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	19,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
 	93,  // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
-	113, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	114, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	113, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	113, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	113, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	115, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	114, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	115, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	114, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	114, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	114, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	116, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	18,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	116, // 19: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	117, // 20: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	118, // 21: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	119, // 22: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	117, // 19: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	118, // 20: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	119, // 21: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	120, // 22: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,   // 23: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	120, // 24: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	121, // 24: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	37,  // 25: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	120, // 26: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	121, // 26: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	38,  // 27: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
 	75,  // 28: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	120, // 29: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	121, // 29: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
 	43,  // 30: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	121, // 31: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	114, // 32: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	122, // 31: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	115, // 32: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	49,  // 33: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	117, // 34: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	118, // 34: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	50,  // 35: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 36: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
 	101, // 37: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	122, // 38: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	114, // 39: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	123, // 40: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	123, // 38: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	115, // 39: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	124, // 40: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
 	58,  // 41: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	112, // 42: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	117, // 43: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	102, // 44: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	103, // 45: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	104, // 46: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	105, // 47: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	106, // 48: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	2,   // 49: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	117, // 50: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	116, // 51: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	71,  // 52: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	112, // 53: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	119, // 54: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	80,  // 55: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	81,  // 56: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	83,  // 57: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	21,  // 58: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	79,  // 59: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	78,  // 60: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	120, // 61: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	120, // 62: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	124, // 63: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	76,  // 64: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	72,  // 65: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	75,  // 66: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	75,  // 67: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	75,  // 68: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	75,  // 69: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	120, // 70: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	75,  // 71: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	75,  // 72: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	75,  // 73: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	74,  // 74: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	73,  // 75: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	75,  // 76: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	75,  // 77: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	75,  // 78: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	75,  // 79: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	77,  // 80: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	112, // 81: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	121, // 82: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	80,  // 83: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	83,  // 84: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	82,  // 85: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	80,  // 86: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	117, // 87: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	116, // 88: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	120, // 89: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	107, // 90: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	108, // 91: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	109, // 92: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	110, // 93: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	111, // 94: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	120, // 95: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	93,  // 96: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	93,  // 97: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	125, // 98: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	90,  // 99: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	111, // 100: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	93,  // 101: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	126, // 102: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	126, // 103: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	91,  // 104: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	91,  // 105: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 106: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	16,  // 107: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 108: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	22,  // 109: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	16,  // 110: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	16,  // 111: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	8,   // 112: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	11,  // 113: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	13,  // 114: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	24,  // 115: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	27,  // 116: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	28,  // 117: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	29,  // 118: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	30,  // 119: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	32,  // 120: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	34,  // 121: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	35,  // 122: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	33,  // 123: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	36,  // 124: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	42,  // 125: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	45,  // 126: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	41,  // 127: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	40,  // 128: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	40,  // 129: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	39,  // 130: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	47,  // 131: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	51,  // 132: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	53,  // 133: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	52,  // 134: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	127, // 135: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	128, // 136: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	55,  // 137: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	56,  // 138: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	6,   // 139: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	62,  // 140: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	64,  // 141: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	63,  // 142: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	63,  // 143: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	59,  // 144: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	61,  // 145: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	65,  // 146: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	66,  // 147: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	68,  // 148: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	69,  // 149: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	69,  // 150: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	84,  // 151: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	129, // 152: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	130, // 153: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	85,  // 154: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	88,  // 155: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	14,  // 156: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	87,  // 157: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	89,  // 158: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	90,  // 159: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	97,  // 160: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	99,  // 161: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	94,  // 162: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	96,  // 163: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 164: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 165: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	18,  // 166: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	23,  // 167: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 168: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 169: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	9,   // 170: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	12,  // 171: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 172: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	25,  // 173: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	131, // 174: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	119, // 175: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	119, // 176: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	31,  // 177: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	119, // 178: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 179: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	119, // 180: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	119, // 181: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	37,  // 182: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	44,  // 183: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	46,  // 184: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 185: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 186: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 187: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 188: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	48,  // 189: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	117, // 190: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	54,  // 191: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 192: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 193: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	132, // 194: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 195: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	57,  // 196: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	7,   // 197: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	3,   // 198: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	65,  // 199: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 200: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 201: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	60,  // 202: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 203: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	67,  // 204: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	18,  // 205: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 206: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	70,  // 207: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	70,  // 208: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	86,  // 209: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	133, // 210: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	86,  // 211: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	86,  // 212: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	116, // 213: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	15,  // 214: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 215: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 216: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	92,  // 217: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	98,  // 218: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 219: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	95,  // 220: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 221: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	164, // [164:222] is the sub-list for method output_type
-	106, // [106:164] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	113, // 42: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	118, // 43: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	102, // 44: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	103, // 45: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	104, // 46: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	105, // 47: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	106, // 48: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	107, // 49: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	2,   // 50: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	118, // 51: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	117, // 52: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	71,  // 53: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	113, // 54: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	120, // 55: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	80,  // 56: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	81,  // 57: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	83,  // 58: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	21,  // 59: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	79,  // 60: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	78,  // 61: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	121, // 62: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	121, // 63: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	125, // 64: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	76,  // 65: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	72,  // 66: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	75,  // 67: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	75,  // 68: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	75,  // 69: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	75,  // 70: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	121, // 71: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	75,  // 72: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	75,  // 73: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	75,  // 74: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	74,  // 75: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	73,  // 76: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	75,  // 77: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	75,  // 78: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	75,  // 79: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	75,  // 80: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	77,  // 81: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	113, // 82: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	122, // 83: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	80,  // 84: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	83,  // 85: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	82,  // 86: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	80,  // 87: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	118, // 88: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	117, // 89: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	121, // 90: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	108, // 91: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	109, // 92: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	110, // 93: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	111, // 94: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	112, // 95: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	121, // 96: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	93,  // 97: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	93,  // 98: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	126, // 99: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	90,  // 100: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	112, // 101: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	93,  // 102: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	127, // 103: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	127, // 104: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	91,  // 105: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	91,  // 106: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 107: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	16,  // 108: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 109: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	22,  // 110: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	16,  // 111: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	16,  // 112: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	8,   // 113: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	11,  // 114: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	13,  // 115: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	24,  // 116: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	27,  // 117: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	28,  // 118: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	29,  // 119: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	30,  // 120: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	32,  // 121: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	34,  // 122: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	35,  // 123: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	33,  // 124: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	36,  // 125: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	42,  // 126: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	45,  // 127: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	41,  // 128: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	40,  // 129: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	40,  // 130: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	39,  // 131: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	47,  // 132: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	51,  // 133: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	53,  // 134: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	52,  // 135: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	128, // 136: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	129, // 137: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	55,  // 138: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	56,  // 139: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	6,   // 140: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	62,  // 141: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	64,  // 142: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	63,  // 143: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	63,  // 144: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	59,  // 145: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	61,  // 146: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	65,  // 147: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	66,  // 148: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	68,  // 149: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	69,  // 150: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	69,  // 151: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	84,  // 152: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	130, // 153: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	131, // 154: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	85,  // 155: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	88,  // 156: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	14,  // 157: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	87,  // 158: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	89,  // 159: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	90,  // 160: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	97,  // 161: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	99,  // 162: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	94,  // 163: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	96,  // 164: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 165: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 166: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	18,  // 167: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	23,  // 168: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 169: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 170: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	9,   // 171: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	12,  // 172: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 173: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	25,  // 174: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	132, // 175: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	120, // 176: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	120, // 177: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	31,  // 178: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	120, // 179: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 180: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	120, // 181: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	120, // 182: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	37,  // 183: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	44,  // 184: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	46,  // 185: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 186: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 187: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 188: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 189: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	48,  // 190: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	118, // 191: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	54,  // 192: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 193: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 194: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	133, // 195: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 196: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	57,  // 197: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	7,   // 198: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	3,   // 199: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	65,  // 200: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 201: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 202: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	60,  // 203: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 204: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	67,  // 205: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	18,  // 206: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 207: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	70,  // 208: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	70,  // 209: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	86,  // 210: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	134, // 211: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	86,  // 212: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	86,  // 213: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	117, // 214: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	15,  // 215: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 216: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 217: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	92,  // 218: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	98,  // 219: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 220: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	95,  // 221: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 222: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	165, // [165:223] is the sub-list for method output_type
+	107, // [107:165] is the sub-list for method input_type
+	107, // [107:107] is the sub-list for extension type_name
+	107, // [107:107] is the sub-list for extension extendee
+	0,   // [0:107] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -8980,7 +8995,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   108,
+			NumMessages:   109,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

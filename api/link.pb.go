@@ -2338,7 +2338,9 @@ type Inventory struct {
 	// The store's last attempt to keep a build failed, because of its disk or its bucket.
 	Failing bool `protobuf:"varint,4,opt,name=failing,proto3" json:"failing,omitempty"`
 	// The store has yet to list its remote bucket since it started, so it may have builds that it does not name.
-	Incomplete    bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// How many builds it lacks that another store has, apart from new ones that are on their way.
+	Behind        uint32 `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2406,6 +2408,13 @@ func (x *Inventory) GetIncomplete() bool {
 		return x.Incomplete
 	}
 	return false
+}
+
+func (x *Inventory) GetBehind() uint32 {
+	if x != nil {
+		return x.Behind
+	}
+	return 0
 }
 
 var File_link_proto protoreflect.FileDescriptor
@@ -2632,7 +2641,7 @@ const file_link_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12)\n" +
 	"\x05stage\x18\x02 \x01(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\tcontender\x18\x03 \x01(\bR\tcontender\x12\x12\n" +
-	"\x04base\x18\x04 \x01(\bR\x04base\"\xae\x01\n" +
+	"\x04base\x18\x04 \x01(\bR\x04base\"\xc6\x01\n" +
 	"\tInventory\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06builds\x121\n" +
 	"\tforgotten\x18\x02 \x03(\v2\x13.fleetwave.v1.BuildR\tforgotten\x12\x1c\n" +
@@ -2640,7 +2649,8 @@ const file_link_proto_rawDesc = "" +
 	"\afailing\x18\x04 \x01(\bR\afailing\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
-	"incompleteB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"incomplete\x12\x16\n" +
+	"\x06behind\x18\x06 \x01(\rR\x06behindB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_link_proto_rawDescOnce sync.Once
