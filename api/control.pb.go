@@ -2732,7 +2732,9 @@ type GetCommitResponse struct {
 	// Silent hosts that may still run it, from a release that has been rolled back. They are not among live_hosts.
 	Unreturned *SomeHosts `protobuf:"bytes,680,opt,name=unreturned,proto3" json:"unreturned,omitempty"`
 	// For a commit that is live or rolling out: the earlier commits of the branch that its release lacks.
-	Lacks         []string `protobuf:"bytes,520,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	Lacks []string `protobuf:"bytes,520,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	// Hosts that still serve it, from a release that has been rolled back. They are among live_hosts.
+	Returning     *SomeHosts `protobuf:"bytes,6100,opt,name=returning,proto3" json:"returning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2910,6 +2912,13 @@ func (x *GetCommitResponse) GetUnreturned() *SomeHosts {
 func (x *GetCommitResponse) GetLacks() []string {
 	if x != nil {
 		return x.Lacks
+	}
+	return nil
+}
+
+func (x *GetCommitResponse) GetReturning() *SomeHosts {
+	if x != nil {
+		return x.Returning
 	}
 	return nil
 }
@@ -3759,9 +3768,11 @@ type HostService struct {
 	// Set if the host has missed a rollback deadline: the rollout that was rolled back.
 	OverdueFrom string `protobuf:"bytes,20,opt,name=overdue_from,json=overdueFrom,proto3" json:"overdue_from,omitempty"`
 	// In the last day, the host has killed a program that had not exited by the end of its drain.
-	Killed        bool `protobuf:"varint,620,opt,name=killed,proto3" json:"killed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Killed bool `protobuf:"varint,620,opt,name=killed,proto3" json:"killed,omitempty"`
+	// It serves a release that the controllers have no record of, as after a restore. serving_build is then empty.
+	ServesUnrecorded bool `protobuf:"varint,6100,opt,name=serves_unrecorded,json=servesUnrecorded,proto3" json:"serves_unrecorded,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HostService) Reset() {
@@ -3853,6 +3864,13 @@ func (x *HostService) GetOverdueFrom() string {
 func (x *HostService) GetKilled() bool {
 	if x != nil {
 		return x.Killed
+	}
+	return false
+}
+
+func (x *HostService) GetServesUnrecorded() bool {
+	if x != nil {
+		return x.ServesUnrecorded
 	}
 	return false
 }
@@ -4206,8 +4224,10 @@ func (x *SetLimitsRequest) GetLimits() *Limits {
 }
 
 type ListAuditRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Limit         uint32                 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Limit uint32                 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The next_page_token of the page before.
+	PageToken     string `protobuf:"bytes,6100,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4249,10 +4269,20 @@ func (x *ListAuditRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListAuditRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type ListAuditResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Newest first.
-	Records       []*AuditRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	Records []*AuditRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// How many older records are kept, and the page_token that gives them.
+	Older         uint32 `protobuf:"varint,6100,opt,name=older,proto3" json:"older,omitempty"`
+	NextPageToken string `protobuf:"bytes,6101,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4292,6 +4322,20 @@ func (x *ListAuditResponse) GetRecords() []*AuditRecord {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *ListAuditResponse) GetOlder() uint32 {
+	if x != nil {
+		return x.Older
+	}
+	return 0
+}
+
+func (x *ListAuditResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
 }
 
 type AuditRecord struct {
@@ -5626,9 +5670,12 @@ type ServiceHealth struct {
 	FallenBack *SomeHosts `protobuf:"bytes,4,opt,name=fallen_back,json=fallenBack,proto3" json:"fallen_back,omitempty"`
 	Silent     *SomeHosts `protobuf:"bytes,5,opt,name=silent,proto3" json:"silent,omitempty"`
 	// The name and the error of one host that is down or, if there is none, that has fallen back.
-	Error         string        `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
-	OldPrograms   *OldPrograms  `protobuf:"bytes,620,opt,name=old_programs,json=oldPrograms,proto3" json:"old_programs,omitempty"`
-	Kept          *KeptPrograms `protobuf:"bytes,640,opt,name=kept,proto3" json:"kept,omitempty"`
+	Error       string        `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	OldPrograms *OldPrograms  `protobuf:"bytes,620,opt,name=old_programs,json=oldPrograms,proto3" json:"old_programs,omitempty"`
+	Kept        *KeptPrograms `protobuf:"bytes,640,opt,name=kept,proto3" json:"kept,omitempty"`
+	// The hosts that still serve a release which has been rolled back. They are not among the healthy, and nor are those on a release
+	// that is not on record.
+	Returning     *SomeHosts `protobuf:"bytes,6100,opt,name=returning,proto3" json:"returning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5715,6 +5762,13 @@ func (x *ServiceHealth) GetOldPrograms() *OldPrograms {
 func (x *ServiceHealth) GetKept() *KeptPrograms {
 	if x != nil {
 		return x.Kept
+	}
+	return nil
+}
+
+func (x *ServiceHealth) GetReturning() *SomeHosts {
+	if x != nil {
+		return x.Returning
 	}
 	return nil
 }
@@ -8033,7 +8087,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\x85\x06\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xbd\x06\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
@@ -8062,7 +8116,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"unreturned\x18\xa8\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\n" +
 	"unreturned\x12\x15\n" +
-	"\x05lacks\x18\x88\x04 \x03(\tR\x05lacks\"\x97\x01\n" +
+	"\x05lacks\x18\x88\x04 \x03(\tR\x05lacks\x126\n" +
+	"\treturning\x18\xd4/ \x01(\v2\x17.fleetwave.v1.SomeHostsR\treturning\"\x97\x01\n" +
 	"\rCommitInStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +
@@ -8126,7 +8181,7 @@ const file_control_proto_rawDesc = "" +
 	"\bservices\x18\x03 \x03(\v2\x19.fleetwave.v1.HostServiceR\bservices\x12\x1c\n" +
 	"\tprocessor\x18\x1e \x01(\tR\tprocessor\x12#\n" +
 	"\ragent_version\x18\x1f \x01(\tR\fagentVersion\x12/\n" +
-	"\x13supervisor_versions\x18  \x03(\tR\x12supervisorVersions\"\x98\x02\n" +
+	"\x13supervisor_versions\x18  \x03(\tR\x12supervisorVersions\"\xc6\x02\n" +
 	"\vHostService\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
@@ -8138,7 +8193,8 @@ const file_control_proto_rawDesc = "" +
 	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x1a\n" +
 	"\bfailures\x18\a \x01(\rR\bfailures\x12!\n" +
 	"\foverdue_from\x18\x14 \x01(\tR\voverdueFrom\x12\x17\n" +
-	"\x06killed\x18\xec\x04 \x01(\bR\x06killed\"\xe0\x03\n" +
+	"\x06killed\x18\xec\x04 \x01(\bR\x06killed\x12,\n" +
+	"\x11serves_unrecorded\x18\xd4/ \x01(\bR\x10servesUnrecorded\"\xe0\x03\n" +
 	"\x11ChangeNodeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12>\n" +
@@ -8175,11 +8231,15 @@ const file_control_proto_rawDesc = "" +
 	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"R\n" +
 	"\x10SetLimitsRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x06limits\x18\x02 \x01(\v2\x14.fleetwave.v1.LimitsR\x06limits\"(\n" +
+	"\x06limits\x18\x02 \x01(\v2\x14.fleetwave.v1.LimitsR\x06limits\"H\n" +
 	"\x10ListAuditRequest\x12\x14\n" +
-	"\x05limit\x18\x01 \x01(\rR\x05limit\"H\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x1e\n" +
+	"\n" +
+	"page_token\x18\xd4/ \x01(\tR\tpageToken\"\x88\x01\n" +
 	"\x11ListAuditResponse\x123\n" +
-	"\arecords\x18\x01 \x03(\v2\x19.fleetwave.v1.AuditRecordR\arecords\"q\n" +
+	"\arecords\x18\x01 \x03(\v2\x19.fleetwave.v1.AuditRecordR\arecords\x12\x15\n" +
+	"\x05older\x18\xd4/ \x01(\rR\x05older\x12'\n" +
+	"\x0fnext_page_token\x18\xd5/ \x01(\tR\rnextPageToken\"q\n" +
 	"\vAuditRecord\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
@@ -8328,7 +8388,7 @@ const file_control_proto_rawDesc = "" +
 	"awaitsKeep\x12*\n" +
 	"\x10dropped_webhooks\x18\xc5\x04 \x01(\rR\x0fdroppedWebhooks\x12)\n" +
 	"\x04held\x18\x88\x04 \x03(\v2\x14.fleetwave.v1.CommitR\x04held\x12\"\n" +
-	"\fheld_commits\x18\x89\x04 \x01(\rR\vheldCommits\"\xdd\x02\n" +
+	"\fheld_commits\x18\x89\x04 \x01(\rR\vheldCommits\"\x95\x03\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -8338,7 +8398,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06silent\x18\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x06silent\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12=\n" +
 	"\fold_programs\x18\xec\x04 \x01(\v2\x19.fleetwave.v1.OldProgramsR\voldPrograms\x12/\n" +
-	"\x04kept\x18\x80\x05 \x01(\v2\x1a.fleetwave.v1.KeptProgramsR\x04kept\"m\n" +
+	"\x04kept\x18\x80\x05 \x01(\v2\x1a.fleetwave.v1.KeptProgramsR\x04kept\x126\n" +
+	"\treturning\x18\xd4/ \x01(\v2\x17.fleetwave.v1.SomeHostsR\treturning\"m\n" +
 	"\fKeptPrograms\x12-\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x05hosts\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x12\x14\n" +
@@ -8779,205 +8840,207 @@ var file_control_proto_depIdxs = []int32{
 	121, // 26: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	38,  // 27: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
 	75,  // 28: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	121, // 29: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	43,  // 30: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	122, // 31: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	115, // 32: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	49,  // 33: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	118, // 34: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	50,  // 35: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,   // 36: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	101, // 37: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	123, // 38: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	115, // 39: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	124, // 40: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	58,  // 41: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	113, // 42: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	118, // 43: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	102, // 44: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	103, // 45: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	104, // 46: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	105, // 47: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	106, // 48: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	107, // 49: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	2,   // 50: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	118, // 51: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	117, // 52: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	71,  // 53: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	113, // 54: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	120, // 55: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	80,  // 56: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	81,  // 57: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	83,  // 58: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	21,  // 59: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	79,  // 60: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	78,  // 61: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	121, // 62: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	121, // 63: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	125, // 64: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	76,  // 65: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	72,  // 66: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	75,  // 67: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	75,  // 68: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	75,  // 69: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	75,  // 70: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	121, // 71: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	75,  // 72: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	75,  // 73: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	75,  // 74: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	74,  // 75: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	73,  // 76: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	75,  // 77: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	75,  // 78: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	75,  // 79: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	75,  // 80: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	77,  // 81: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	113, // 82: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	122, // 83: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	80,  // 84: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	83,  // 85: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	82,  // 86: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	80,  // 87: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	118, // 88: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	117, // 89: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	121, // 90: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	108, // 91: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	109, // 92: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	110, // 93: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	111, // 94: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	112, // 95: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	121, // 96: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	93,  // 97: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	93,  // 98: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	126, // 99: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	90,  // 100: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	112, // 101: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	93,  // 102: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	127, // 103: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	127, // 104: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	91,  // 105: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	91,  // 106: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 107: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	16,  // 108: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 109: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	22,  // 110: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	16,  // 111: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	16,  // 112: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	8,   // 113: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	11,  // 114: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	13,  // 115: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	24,  // 116: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	27,  // 117: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	28,  // 118: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	29,  // 119: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	30,  // 120: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	32,  // 121: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	34,  // 122: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	35,  // 123: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	33,  // 124: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	36,  // 125: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	42,  // 126: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	45,  // 127: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	41,  // 128: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	40,  // 129: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	40,  // 130: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	39,  // 131: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	47,  // 132: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	51,  // 133: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	53,  // 134: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	52,  // 135: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	128, // 136: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	129, // 137: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	55,  // 138: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	56,  // 139: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	6,   // 140: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	62,  // 141: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	64,  // 142: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	63,  // 143: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	63,  // 144: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	59,  // 145: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	61,  // 146: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	65,  // 147: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	66,  // 148: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	68,  // 149: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	69,  // 150: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	69,  // 151: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	84,  // 152: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	130, // 153: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	131, // 154: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	85,  // 155: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	88,  // 156: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	14,  // 157: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	87,  // 158: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	89,  // 159: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	90,  // 160: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	97,  // 161: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	99,  // 162: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	94,  // 163: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	96,  // 164: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 165: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 166: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	18,  // 167: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	23,  // 168: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 169: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 170: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	9,   // 171: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	12,  // 172: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 173: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	25,  // 174: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	132, // 175: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	120, // 176: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	120, // 177: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	31,  // 178: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	120, // 179: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 180: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	120, // 181: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	120, // 182: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	37,  // 183: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	44,  // 184: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	46,  // 185: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 186: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 187: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 188: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 189: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	48,  // 190: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	118, // 191: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	54,  // 192: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 193: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 194: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	133, // 195: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 196: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	57,  // 197: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	7,   // 198: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	3,   // 199: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	65,  // 200: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 201: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 202: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	60,  // 203: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 204: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	67,  // 205: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	18,  // 206: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 207: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	70,  // 208: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	70,  // 209: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	86,  // 210: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	134, // 211: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	86,  // 212: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	86,  // 213: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	117, // 214: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	15,  // 215: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 216: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 217: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	92,  // 218: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	98,  // 219: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 220: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	95,  // 221: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 222: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	165, // [165:223] is the sub-list for method output_type
-	107, // [107:165] is the sub-list for method input_type
-	107, // [107:107] is the sub-list for extension type_name
-	107, // [107:107] is the sub-list for extension extendee
-	0,   // [0:107] is the sub-list for field type_name
+	75,  // 29: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
+	121, // 30: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	43,  // 31: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	122, // 32: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	115, // 33: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	49,  // 34: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	118, // 35: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	50,  // 36: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 37: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	101, // 38: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	123, // 39: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	115, // 40: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	124, // 41: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	58,  // 42: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	113, // 43: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	118, // 44: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	102, // 45: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	103, // 46: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	104, // 47: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	105, // 48: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	106, // 49: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	107, // 50: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	2,   // 51: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	118, // 52: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	117, // 53: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	71,  // 54: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	113, // 55: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	120, // 56: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	80,  // 57: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	81,  // 58: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	83,  // 59: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	21,  // 60: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	79,  // 61: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	78,  // 62: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	121, // 63: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	121, // 64: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	125, // 65: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	76,  // 66: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	72,  // 67: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	75,  // 68: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	75,  // 69: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	75,  // 70: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	75,  // 71: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	121, // 72: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	75,  // 73: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	75,  // 74: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	75,  // 75: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	74,  // 76: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	73,  // 77: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	75,  // 78: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	75,  // 79: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	75,  // 80: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	75,  // 81: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	75,  // 82: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	77,  // 83: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	113, // 84: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	122, // 85: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	80,  // 86: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	83,  // 87: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	82,  // 88: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	80,  // 89: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	118, // 90: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	117, // 91: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	121, // 92: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	108, // 93: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	109, // 94: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	110, // 95: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	111, // 96: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	112, // 97: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	121, // 98: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	93,  // 99: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	93,  // 100: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	126, // 101: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	90,  // 102: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	112, // 103: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	93,  // 104: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	127, // 105: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	127, // 106: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	91,  // 107: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	91,  // 108: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 109: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	16,  // 110: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 111: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	22,  // 112: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	16,  // 113: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	16,  // 114: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	8,   // 115: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	11,  // 116: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	13,  // 117: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	24,  // 118: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	27,  // 119: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	28,  // 120: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	29,  // 121: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	30,  // 122: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	32,  // 123: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	34,  // 124: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	35,  // 125: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	33,  // 126: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	36,  // 127: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	42,  // 128: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	45,  // 129: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	41,  // 130: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	40,  // 131: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	40,  // 132: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	39,  // 133: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	47,  // 134: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	51,  // 135: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	53,  // 136: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	52,  // 137: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	128, // 138: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	129, // 139: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	55,  // 140: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	56,  // 141: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	6,   // 142: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	62,  // 143: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	64,  // 144: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	63,  // 145: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	63,  // 146: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	59,  // 147: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	61,  // 148: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	65,  // 149: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	66,  // 150: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	68,  // 151: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	69,  // 152: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	69,  // 153: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	84,  // 154: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	130, // 155: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	131, // 156: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	85,  // 157: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	88,  // 158: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	14,  // 159: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	87,  // 160: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	89,  // 161: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	90,  // 162: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	97,  // 163: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	99,  // 164: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	94,  // 165: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	96,  // 166: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 167: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 168: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	18,  // 169: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	23,  // 170: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 171: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 172: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	9,   // 173: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	12,  // 174: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 175: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	25,  // 176: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	132, // 177: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	120, // 178: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	120, // 179: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	31,  // 180: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	120, // 181: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 182: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	120, // 183: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	120, // 184: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	37,  // 185: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	44,  // 186: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	46,  // 187: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 188: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 189: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 190: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 191: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	48,  // 192: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	118, // 193: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	54,  // 194: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 195: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 196: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	133, // 197: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 198: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	57,  // 199: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	7,   // 200: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	3,   // 201: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	65,  // 202: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 203: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 204: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	60,  // 205: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 206: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	67,  // 207: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	18,  // 208: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 209: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	70,  // 210: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	70,  // 211: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	86,  // 212: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	134, // 213: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	86,  // 214: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	86,  // 215: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	117, // 216: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	15,  // 217: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 218: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 219: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	92,  // 220: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	98,  // 221: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 222: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	95,  // 223: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 224: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	167, // [167:225] is the sub-list for method output_type
+	109, // [109:167] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
