@@ -3700,8 +3700,12 @@ type ForgeRecord struct {
 	// The first commit that gets a status. Those that had shipped before get none.
 	FirstSeq uint64 `protobuf:"varint,2,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
 	// Oldest first.
-	Proposals     []*Proposal `protobuf:"bytes,3,rep,name=proposals,proto3" json:"proposals,omitempty"`
-	Trouble       string      `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Proposals []*Proposal `protobuf:"bytes,3,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	Trouble   string      `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// The commits that were on their way when the service was deleted, until the forge has been told.
+	Abandoned []string `protobuf:"bytes,6100,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// While the service is deleted: the token with which to tell it.
+	Token         *Secret `protobuf:"bytes,6101,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3764,6 +3768,20 @@ func (x *ForgeRecord) GetTrouble() string {
 	return ""
 }
 
+func (x *ForgeRecord) GetAbandoned() []string {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
+func (x *ForgeRecord) GetToken() *Secret {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
 // A ForgeReport is what the leader has done at a service's forge, or found there.
 type ForgeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3772,8 +3790,10 @@ type ForgeReport struct {
 	// New values of forge_checksum, by the commit's seq.
 	Checksums map[uint64]uint32 `protobuf:"bytes,2,rep,name=checksums,proto3" json:"checksums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
 	// The branch, state, url and merged_as of a proposal.
-	Proposal      *Proposal `protobuf:"bytes,3,opt,name=proposal,proto3" json:"proposal,omitempty"`
-	Trouble       string    `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Proposal *Proposal `protobuf:"bytes,3,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	Trouble  string    `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// There is nothing more to tell the forge about the deletion of the service.
+	WoundUp       bool `protobuf:"varint,6100,opt,name=wound_up,json=woundUp,proto3" json:"wound_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3834,6 +3854,13 @@ func (x *ForgeReport) GetTrouble() string {
 		return x.Trouble
 	}
 	return ""
+}
+
+func (x *ForgeReport) GetWoundUp() bool {
+	if x != nil {
+		return x.WoundUp
+	}
+	return false
 }
 
 type StageRecord struct {
@@ -4253,7 +4280,10 @@ type Notice struct {
 	Canary   *CanaryRun `protobuf:"bytes,101,opt,name=canary,proto3" json:"canary,omitempty"`
 	Incident *Incident  `protobuf:"bytes,102,opt,name=incident,proto3" json:"incident,omitempty"`
 	// Set if it stands for this many notices that there was no room for.
-	Dropped       uint32 `protobuf:"varint,580,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped uint32 `protobuf:"varint,580,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// That commit as the event left it, and what its revert took out.
+	Culprit       *Commit   `protobuf:"bytes,6100,opt,name=culprit,proto3" json:"culprit,omitempty"`
+	LandAgain     []*Commit `protobuf:"bytes,6101,rep,name=land_again,json=landAgain,proto3" json:"land_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4342,6 +4372,20 @@ func (x *Notice) GetDropped() uint32 {
 		return x.Dropped
 	}
 	return 0
+}
+
+func (x *Notice) GetCulprit() *Commit {
+	if x != nil {
+		return x.Culprit
+	}
+	return nil
+}
+
+func (x *Notice) GetLandAgain() []*Commit {
+	if x != nil {
+		return x.LandAgain
+	}
+	return nil
 }
 
 // Forbids running a build. It records a rollout's verdict, an operator's rollback or a trial's conviction.
@@ -4482,8 +4526,10 @@ type OrderReceipt struct {
 	TokenExpiresUnixMs int64                 `protobuf:"varint,9105,opt,name=token_expires_unix_ms,json=tokenExpiresUnixMs,proto3" json:"token_expires_unix_ms,omitempty"`
 	// The CRC-32 of a freeze's reason, which the digest leaves out.
 	ReasonChecksum uint32 `protobuf:"varint,9106,opt,name=reason_checksum,json=reasonChecksum,proto3" json:"reason_checksum,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When the order was given.
+	FleetMs       int64 `protobuf:"varint,6100,opt,name=fleet_ms,json=fleetMs,proto3" json:"fleet_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OrderReceipt) Reset() {
@@ -4617,6 +4663,13 @@ func (x *OrderReceipt) GetTokenExpiresUnixMs() int64 {
 func (x *OrderReceipt) GetReasonChecksum() uint32 {
 	if x != nil {
 		return x.ReasonChecksum
+	}
+	return 0
+}
+
+func (x *OrderReceipt) GetFleetMs() int64 {
+	if x != nil {
+		return x.FleetMs
 	}
 	return 0
 }
@@ -5481,19 +5534,22 @@ const file_log_proto_rawDesc = "" +
 	"fromBackup\"Y\n" +
 	"\vAgedRelease\x12/\n" +
 	"\arelease\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x19\n" +
-	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"\x9b\x01\n" +
+	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"\xe7\x01\n" +
 	"\vForgeRecord\x12\x1f\n" +
 	"\vsince_index\x18\x01 \x01(\x04R\n" +
 	"sinceIndex\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x124\n" +
 	"\tproposals\x18\x03 \x03(\v2\x16.fleetwave.v1.ProposalR\tproposals\x12\x18\n" +
-	"\atrouble\x18\x04 \x01(\tR\atrouble\"\x82\x02\n" +
+	"\atrouble\x18\x04 \x01(\tR\atrouble\x12\x1d\n" +
+	"\tabandoned\x18\xd4/ \x03(\tR\tabandoned\x12+\n" +
+	"\x05token\x18\xd5/ \x01(\v2\x14.fleetwave.v1.SecretR\x05token\"\x9e\x02\n" +
 	"\vForgeReport\x12\x1f\n" +
 	"\vsince_index\x18\x01 \x01(\x04R\n" +
 	"sinceIndex\x12F\n" +
 	"\tchecksums\x18\x02 \x03(\v2(.fleetwave.v1.ForgeReport.ChecksumsEntryR\tchecksums\x122\n" +
 	"\bproposal\x18\x03 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\x12\x18\n" +
-	"\atrouble\x18\x04 \x01(\tR\atrouble\x1a<\n" +
+	"\atrouble\x18\x04 \x01(\tR\atrouble\x12\x1a\n" +
+	"\bwound_up\x18\xd4/ \x01(\bR\awoundUp\x1a<\n" +
 	"\x0eChecksumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\aR\x05value:\x028\x01\"\x86\x02\n" +
@@ -5533,7 +5589,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x05 \x01(\bR\n" +
 	"superseded\x12+\n" +
-	"\x12last_call_fleet_ms\x18\x06 \x01(\x03R\x0flastCallFleetMs\"\xf0\x01\n" +
+	"\x12last_call_fleet_ms\x18\x06 \x01(\x03R\x0flastCallFleetMs\"\xd7\x02\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
@@ -5542,7 +5598,10 @@ const file_log_proto_rawDesc = "" +
 	"\x06commit\x18d \x01(\tR\x06commit\x12/\n" +
 	"\x06canary\x18e \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\x122\n" +
 	"\bincident\x18f \x01(\v2\x16.fleetwave.v1.IncidentR\bincident\x12\x19\n" +
-	"\adropped\x18\xc4\x04 \x01(\rR\adropped\"\x9b\x02\n" +
+	"\adropped\x18\xc4\x04 \x01(\rR\adropped\x12/\n" +
+	"\aculprit\x18\xd4/ \x01(\v2\x14.fleetwave.v1.CommitR\aculprit\x124\n" +
+	"\n" +
+	"land_again\x18\xd5/ \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\"\x9b\x02\n" +
 	"\x03Bar\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12)\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -5553,7 +5612,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05stage\x18\v \x01(\rR\x05stage\x12 \n" +
 	"\tconvicted\x18d \x01(\tB\x02\x18\x01R\tconvicted\x12\x1f\n" +
 	"\tproved_by\x18e \x03(\tB\x02\x18\x01R\bprovedBy\x12\x1d\n" +
-	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\xf2\x03\n" +
+	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\x8e\x04\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -5569,7 +5628,8 @@ const file_log_proto_rawDesc = "" +
 	"\aapplied\x18\x8fG \x01(\v2\".fleetwave.v1.ApplyServiceResponseR\aapplied\x12'\n" +
 	"\x04node\x18\x90G \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x122\n" +
 	"\x15token_expires_unix_ms\x18\x91G \x01(\x03R\x12tokenExpiresUnixMs\x12(\n" +
-	"\x0freason_checksum\x18\x92G \x01(\rR\x0ereasonChecksum\"\xa1\x01\n" +
+	"\x0freason_checksum\x18\x92G \x01(\rR\x0ereasonChecksum\x12\x1a\n" +
+	"\bfleet_ms\x18\xd4/ \x01(\x03R\afleetMs\"\xa1\x01\n" +
 	"\n" +
 	"KeyRecords\x12\x1f\n" +
 	"\vlast_serial\x18\x01 \x01(\x04R\n" +
@@ -5818,28 +5878,31 @@ var file_log_proto_depIdxs = []int32{
 	36,  // 115: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
 	88,  // 116: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
 	89,  // 117: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	45,  // 118: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	89,  // 119: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	88,  // 120: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 121: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	88,  // 122: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	88,  // 123: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	46,  // 124: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	86,  // 125: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	87,  // 126: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	78,  // 127: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	46,  // 128: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	90,  // 129: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	48,  // 130: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	85,  // 131: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	91,  // 132: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	86,  // 133: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	88,  // 134: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	135, // [135:135] is the sub-list for method output_type
-	135, // [135:135] is the sub-list for method input_type
-	135, // [135:135] is the sub-list for extension type_name
-	135, // [135:135] is the sub-list for extension extendee
-	0,   // [0:135] is the sub-list for field type_name
+	60,  // 118: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	45,  // 119: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	89,  // 120: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	88,  // 121: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 122: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	88,  // 123: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	88,  // 124: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	46,  // 125: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	86,  // 126: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	87,  // 127: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	85,  // 128: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	85,  // 129: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	78,  // 130: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	46,  // 131: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	90,  // 132: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	48,  // 133: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	85,  // 134: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	91,  // 135: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	86,  // 136: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	88,  // 137: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	138, // [138:138] is the sub-list for method output_type
+	138, // [138:138] is the sub-list for method input_type
+	138, // [138:138] is the sub-list for extension type_name
+	138, // [138:138] is the sub-list for extension extendee
+	0,   // [0:138] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
