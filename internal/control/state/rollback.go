@@ -68,14 +68,20 @@ func (svc *Service) leftIn(stage int, f fault) *api.Release {
 	return at(slices.DeleteFunc(good, f.covers), 0)
 }
 
+// keepsEarlierSuccess reports whether a stage would go on running the code that an operator rejects, because it ran that before and has
+// never had the release that the others return to. The build could then not be barred.
+func (svc *Service) keepsEarlierSuccess(stage int, f fault, rejected *api.Release) bool {
+	left := svc.leftIn(stage, f)
+	return left != nil && left.Sequence < f.before.GetSequence() && codeOf(left) == codeOf(rejected) && codeOf(left) != codeOf(f.before)
+}
+
 func (svc *Service) checkSomethingIsLeft(bad *api.Rollout, f fault) error {
 	for i, stage := range svc.Stages {
-		left := svc.leftIn(i, f)
-		if len(stage.Good) > 0 && left == nil {
+		if len(stage.Good) > 0 && svc.leftIn(i, f) == nil {
 			return reject(Conflict, "%s has no earlier good build to return to%s: %s",
 				svc.Name(), suffix(" in stage ", at(svc.Spec.Stages, i).GetName()), svc.otherWayBack(f))
 		}
-		if left.GetId() == f.origin.Id && left.Sequence < f.before.GetSequence() {
+		if svc.keepsEarlierSuccess(i, f, f.origin) {
 			return reject(Conflict, "stage %[1]s ran this very release before rollout %[2]s, and would lose it too: to do that on purpose, "+
 				"add --stage %[1]s; otherwise freeze %[3]s, and ship build %[4]s with --despite-freeze",
 				svc.Spec.Stages[i].Name, bad.Id, svc.Name(), fleet.Short(f.before.Build))

@@ -34,6 +34,13 @@ func (s *State) rollBackTo(svc *Service, cmd *api.Command, req *api.RollbackRequ
 	if err := cmp.Or(s.checkNotJustReturnedTo(svc, target, bad), s.checkReturns(svc, f), s.checkWayBack(svc, target, passedEveryStage)); err != nil {
 		return nil, err
 	}
+	for i := range svc.Stages {
+		if !passedEveryStage && svc.keepsEarlierSuccess(i, f, bad.Release) {
+			return nil, reject(Conflict, "stage %[1]s has never run that release, and would keep the very one that rollout %[2]s brought back: "+
+				"to take it from every stage, run `fleetwave rollback %[3]s --stage %[1]s`; otherwise freeze %[3]s, and ship build %[4]s with --despite-freeze",
+				svc.Spec.Stages[i].Name, bad.Id, svc.Name(), fleet.Short(target.Build))
+		}
+	}
 
 	if passedEveryStage {
 		for _, stage := range svc.Stages {
