@@ -35,8 +35,10 @@ func (t tree) hasBad() bool {
 	return slices.ContainsFunc(t, func(id string) bool { return strings.HasPrefix(id, "bad") })
 }
 
-func newWorld(t *testing.T) *world {
-	w := &world{rig: newCanaryRig(t, 6, 2), merged: []string{"base"}, trees: map[string]tree{statetest.BuildID("base"): {"base"}}, watch: func() {}}
+func newWorld(t *testing.T) *world { return newWorldOf(t, 6) }
+
+func newWorldOf(t *testing.T, canaries int) *world {
+	w := &world{rig: newCanaryRig(t, canaries, 2), merged: []string{"base"}, trees: map[string]tree{statetest.BuildID("base"): {"base"}}, watch: func() {}}
 	w.applyChange(func(s *api.Service) {
 		s.Source.OnCulprit, s.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, 10
 	})

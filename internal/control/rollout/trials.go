@@ -65,13 +65,47 @@ func (k *canaries) trialOf(svc *state.Service, job judge.Job, available []*canar
 			hosts.Or(roaring.And(g.hosts, eligible))
 		}
 	}
-	if count(hosts) < len(sides) || slices.ContainsFunc(groups, func(g *canaryGroup) bool { return !free(g) }) {
+	if count(hosts) < len(sides) {
 		return groups, nil
 	}
-	for i, share := range deal(hosts, k.state.HostsNamed(job.Trial.LastFailedOn), job.Round.Coin, len(sides)) {
+	shares := deal(hosts, k.state.HostsNamed(job.Trial.LastFailedOn), job.Round.Coin, len(sides))
+	for _, other := range svc.Line() {
+		if sides[0].Control || !judge.Joined(job.Round, other) {
+			continue
+		}
+		// A pass would free that commit too, so the suspect's side must run where it has failed.
+		there := roaring.And(k.trusted(), k.hostsInRegions(other.Trial.GetRegions()))
+		choices := slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return g.Borrowed || !g.hosts.Intersects(there) })
+		if len(choices) == 0 || shares[len(shares)-1].Intersects(there) {
+			continue
+		}
+		g := slices.MinFunc(choices, func(a, b *canaryGroup) int {
+			return cmp.Or(trueFirst(slices.Contains(groups, a), slices.Contains(groups, b)), trueFirst(free(a), free(b)), trueFirst(offered(a), offered(b)))
+		})
+		if shares = extendTo(roaring.And(g.hosts, there), shares); !slices.Contains(groups, g) {
+			groups = append(groups, g)
+		}
+	}
+	if slices.ContainsFunc(groups, func(g *canaryGroup) bool { return !free(g) }) {
+		return groups, nil
+	}
+	sides = sides[:len(shares)]
+	for i, share := range shares {
 		sides[len(sides)-1-i].Hosts = fleet.EncodeHosts(share)
 	}
 	return groups, &api.StartCanaryRound{Trial: job.Id, Sides: sides}
+}
+
+// extendTo gives the suspect's share, which is the last, one of some hosts. If that takes the control's only host, the control is left
+// without a share, and runs afterwards.
+func extendTo(hosts *roaring.Bitmap, shares []*roaring.Bitmap) []*roaring.Bitmap {
+	control, suspect := shares[0], shares[len(shares)-1]
+	if spare := roaring.AndNot(hosts, control); !spare.IsEmpty() {
+		hosts = spare
+	}
+	control.Remove(hosts.Minimum())
+	suspect.Add(hosts.Minimum())
+	return slices.DeleteFunc(shares, (*roaring.Bitmap).IsEmpty)
 }
 
 // sidesToRun returns the sides of a round that have no result yet, the suspect's first.
