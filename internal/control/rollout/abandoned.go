@@ -50,7 +50,9 @@ func (a *abandonment) observe(t *term, svc *state.Service) {
 	onAnother := roaring.AndNot(t.reports.hostsWithAny(svc.Name(), api.Fact_KIND_HEALTHY), onStable)
 	switch known := a.rollout == r.Id; {
 	case !known && most(reporting(api.Fact_KIND_GAVE_UP, r.Id)) && most(onAnother):
-		*a = abandonment{rollout: r.Id, lasted: t.now() - fleet.Millis(state.OpenWave(r).Opened.FleetMs), lastSeenOff: t.now()}
+		opened := state.OpenWave(r).Opened // The fleet's clock may have missed some idle time, if this controller has restarted.
+		lastedMs := max(t.stamp.FleetMs-opened.FleetMs, t.stamp.WallUnixMs-opened.WallUnixMs)
+		*a = abandonment{rollout: r.Id, lasted: fleet.Millis(lastedMs), lastSeenOff: t.now()}
 	case !known || !most(failing):
 		*a = abandonment{}
 	case !most(onStable):

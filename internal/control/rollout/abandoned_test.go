@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
 )
 
@@ -73,5 +74,18 @@ func TestACommitThatFailsSoonerThanTheAbandonedBuildIsStillBarred(t *testing.T) 
 	r.runUntil("a try", func() bool { return r.Svc().Running() != nil })
 	if ending := r.ending(r.Svc().Running()); ending.Cause != api.Cause_CAUSE_VERDICT {
 		t.Error(ending)
+	}
+}
+
+// The fleet's clock does not count the idle time before a restarted controller leads again.
+func TestANewLeaderWatchesACommitForAsLongAsTheAbandonedBuildLasted(t *testing.T) {
+	r := newAbandonedRig(t, []float64{10, 100}, "leak", "unrelated")
+	wave := state.OpenWave(r.Svc().Latest())
+	wave.Opened = &api.Stamp{FleetMs: r.Stamp().FleetMs, WallUnixMs: wave.Opened.WallUnixMs}
+	r.elect()
+	r.land("unrelated")
+	r.runUntil("a try", func() bool { return r.Svc().Running() != nil })
+	if ending := r.ending(r.Svc().Running()); ending.Outcome != api.Outcome_OUTCOME_ROLLED_BACK {
+		t.Errorf("a commit that carries the fault ended so: %v", ending)
 	}
 }
