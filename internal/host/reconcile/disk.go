@@ -43,18 +43,19 @@ func (d *disk) snapshot() snapshot {
 }
 
 func (d *disk) save() {
-	if d.dirty && !d.saving && d.reached(d.saveAgainAt) {
-		d.dirty, d.saving, d.savingSince, d.pending = false, true, d.now, d.snapshot()
-		d.noted = d.pending
-		d.act(Action{Save: d.pending.memory, Why: "the goal or the record has changed"})
-	}
 	overdue := d.saving && d.reached(d.savingSince+diskPatience)
 	if overdue && d.err == nil {
 		d.err = errDiskHangs
 	}
-	if d.saving && d.err != nil && d.goal.Epoch > d.noted.epoch || overdue && !proto.Equal(d.memory, d.noted.memory) {
+	actsOnUnsavedGoal := d.err != nil && d.goal.Epoch > d.noted.epoch
+	if actsOnUnsavedGoal || overdue && !proto.Equal(d.memory, d.noted.memory) {
 		d.noted = d.snapshot()
-		d.act(Action{Note: d.noted.memory, Why: "leave the goal and the record for the next agent: earlier ones are still being saved"})
+		d.act(Action{Note: d.noted.memory, Why: "leave the goal and the record for the next agent: the disk has not taken earlier ones"})
+	}
+	if d.dirty && !d.saving && d.reached(d.saveAgainAt) {
+		d.dirty, d.saving, d.savingSince, d.pending = false, true, d.now, d.snapshot()
+		d.noted = d.pending
+		d.act(Action{Save: d.pending.memory, Why: "the goal or the record has changed"})
 	}
 }
 
