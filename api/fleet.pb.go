@@ -6404,7 +6404,9 @@ type Round struct {
 	// a round counts against nobody.
 	Whole bool `protobuf:"varint,15,opt,name=whole,proto3" json:"whole,omitempty"`
 	// The builds are to be run on canaries. Otherwise it is enough that they can be made.
-	OnHosts       bool `protobuf:"varint,16,opt,name=on_hosts,json=onHosts,proto3" json:"on_hosts,omitempty"`
+	OnHosts bool `protobuf:"varint,16,opt,name=on_hosts,json=onHosts,proto3" json:"on_hosts,omitempty"`
+	// It was lost on a canary that took both sides in turn.
+	OnLoneCanary  bool `protobuf:"varint,17,opt,name=on_lone_canary,json=onLoneCanary,proto3" json:"on_lone_canary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6547,6 +6549,13 @@ func (x *Round) GetWhole() bool {
 func (x *Round) GetOnHosts() bool {
 	if x != nil {
 		return x.OnHosts
+	}
+	return false
+}
+
+func (x *Round) GetOnLoneCanary() bool {
+	if x != nil {
+		return x.OnLoneCanary
 	}
 	return false
 }
@@ -7412,7 +7421,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04open\x18\x0f \x01(\v2\x13.fleetwave.v1.RoundR\x04open\x12'\n" +
 	"\x04last\x18\x10 \x01(\v2\x13.fleetwave.v1.RoundR\x04last\x120\n" +
 	"\tlast_lost\x18\x11 \x01(\v2\x13.fleetwave.v1.RoundR\blastLost\x12'\n" +
-	"\x10lost_twice_up_to\x18( \x01(\x04R\rlostTwiceUpTo\"\xa5\a\n" +
+	"\x10lost_twice_up_to\x18( \x01(\x04R\rlostTwiceUpTo\"\xcb\a\n" +
 	"\x05Round\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x122\n" +
 	"\asuspect\x18\x02 \x01(\v2\x18.fleetwave.v1.Round.SideR\asuspect\x122\n" +
@@ -7433,7 +7442,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\aoutcome\x18\r \x01(\x0e2\x1b.fleetwave.v1.Round.OutcomeR\aoutcome\x12\x14\n" +
 	"\x05reach\x18\x0e \x01(\x04R\x05reach\x12\x14\n" +
 	"\x05whole\x18\x0f \x01(\bR\x05whole\x12\x19\n" +
-	"\bon_hosts\x18\x10 \x01(\bR\aonHosts\x1a\x96\x02\n" +
+	"\bon_hosts\x18\x10 \x01(\bR\aonHosts\x12$\n" +
+	"\x0eon_lone_canary\x18\x11 \x01(\bR\fonLoneCanary\x1a\x96\x02\n" +
 	"\x04Side\x12&\n" +
 	"\x04tree\x18\x01 \x01(\v2\x12.fleetwave.v1.TreeR\x04tree\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +

@@ -67,6 +67,9 @@ func End(trial *api.Trial, outcome api.Round_Outcome, headSeq uint64, now *api.S
 			return Free(t, t.Held != nil, "", headSeq, now), true
 		}
 	case outcome == api.Round_OUTCOME_LOST:
+		if round.OnLoneCanary != t.LastLost.GetOnLoneCanary() && len(t.LostOn) < 2 {
+			t.LostOn = nil // Otherwise a second host would count although it had never run the control.
+		}
 		t.LostTwiceUpTo = min(t.LastLost.GetReach(), round.Reach)
 		t.Losses, t.LostInARow, t.PassedInARow = t.Losses+1, t.LostInARow+1, 0
 		t.Held, t.LastLost, t.LastFailedOn = cmp.Or(t.Held, now), round, round.Suspect.FailedOn

@@ -135,8 +135,18 @@ func (s *State) settleRound(svc *Service, c *api.Commit) {
 		round.Control.Result = api.CanaryRun_RESULT_CANCELLED
 	}
 	if outcome := judge.Outcome(round); outcome != api.Round_OUTCOME_UNSPECIFIED {
+		round.OnLoneCanary = outcome == api.Round_OUTCOME_LOST && svc.controlRanWhereSuspectFailed(c)
 		s.endRound(svc, c, outcome)
 	}
+}
+
+// controlRanWhereSuspectFailed reports whether both sides of a commit's open round have had the same hosts.
+func (svc *Service) controlRanWhereSuspectFailed(c *api.Commit) bool {
+	round := c.Trial.Open
+	return slices.ContainsFunc(svc.CanaryRuns, func(run *api.CanaryRun) bool {
+		isControl := run.Control && run.Trial == c.Id && run.Round == round.Number
+		return isControl && slices.Equal(run.Hosts, round.Suspect.FailedOn)
+	})
 }
 
 func (s *State) endRound(svc *Service, c *api.Commit, outcome api.Round_Outcome) {
