@@ -186,10 +186,27 @@ func (svc *Service) accusation(e *judge.Entry) (because string, provedBy []strin
 	case e.Status != judge.Barred || e.Parent == nil || e.Out && e.HoldOrder == nil:
 	case svc.Incident(api.Incident_KIND_PROGRAMS) != nil && e.CulpritBecause == "":
 	case e.Shipped != nil && e.Shipped.FleetMs < e.Bar.Made.FleetMs: // The bar is about a later commit with its bytes.
+	case svc.hasMoreThanItsParent(e):
 	case svc.parentOutdid(e.Parent, e.Bar):
 		return fmt.Sprintf("it is the likely culprit: its parent %s succeeded, and %s", fleet.Short(e.Parent.Id), e.Bar.Reason), nil
 	}
 	return "", nil
+}
+
+// hasMoreThanItsParent reports whether an entry's tree adds a commit besides its own: one that returns in it, or that was reverted later.
+func (svc *Service) hasMoreThanItsParent(e *judge.Entry) bool {
+	for _, id := range e.Parent.Lacks {
+		revert := svc.CommitByID(svc.CommitByID(id).GetRevertedBy())
+		if undone := revert != nil && revert.Seq <= e.Seq; !undone && !slices.Contains(e.Lacks, id) {
+			return true
+		}
+	}
+	for seq := e.Parent.Seq + 1; seq < e.Seq; seq++ {
+		if c := svc.Commit(seq); c != nil && !c.Dropped && !c.Ignored && !slices.Contains(e.Lacks, c.Id) {
+			return true
+		}
+	}
+	return false
 }
 
 // parentOutdid reports whether an entry has succeeded in the stage, and under the settings, in which a verdict barred its child.
