@@ -360,6 +360,13 @@ func (w *walk) suspectReturning(failed *Entry) {
 			e.Hold.Reason = api.Hold_REASON_LOST // Nobody need wait for it to lose again.
 		}
 	}
+	// Earlier trees that lack a suspect were put in the line before it was one.
+	for _, e := range w.line {
+		lacksSuspect := slices.ContainsFunc(suspects, func(suspect *Entry) bool {
+			return suspect.Hold.Reason == api.Hold_REASON_SUSPECT && slices.Contains(e.Lacks, suspect.Id)
+		})
+		e.Provisional = e.Provisional || (lacksSuspect && !e.Out && e.Seq > w.tip)
+	}
 	// One that was suspected before what it needs can have no control, and joins the rounds of that instead.
 	for _, e := range w.out {
 		if e.HoldReason() == api.Hold_REASON_SUSPECT && anyOf(e.Hold.Needs, suspects) && !slices.Contains(suspects, e) {
