@@ -39,6 +39,8 @@ type obstacle struct {
 	whyKept string
 	// byCandidate says that this successor was a candidate. Its failure counts only while the program is unhealthy.
 	byCandidate bool
+	// missedAStart says that a successor has once failed before it began to run.
+	missedAStart bool
 	// madeWay says that the program has been told to stop for its successor's sake.
 	madeWay bool
 }
@@ -77,6 +79,10 @@ func (o *obstacles) noteFailureBeside(p *api.Program) (triedInVain bool) {
 	}
 	if (good || !sick(old)) && !includes(o.good(), p.Release) {
 		return false // A candidate may simply be bad, so only a good release shows that a good or healthy program is in the way.
+	}
+	if neverRan := p.Fault == api.Program_FAULT_HOST && !p.Ran; good && neverRan && !o.obstacle.missedAStart {
+		o.obstacle.missedAStart = true // The host may only have been frozen until the permit ran out.
+		return false
 	}
 	o.obstacle.successor, o.obstacle.byCandidate = p.Fault, !includes(o.good(), p.Release)
 	o.obstacle.whyKept = name(p.Release) + " " + p.Why
