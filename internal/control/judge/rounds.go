@@ -30,6 +30,13 @@ func (w *walk) planRound(e *Entry) {
 		return
 	}
 	control := w.controlFor(e)
+	if control == nil && w.mayBuildBesideParent(e) {
+		e.Next = &Wanted{Round: w.roundOn(e.Parent, e, e)}
+		if ended := fleet.Millis(t.GetLast().GetEnded().GetFleetMs()); ended > 0 {
+			e.Next.Due = ended + fleet.ProbePause(ended-fleet.Millis(t.Began.GetFleetMs()))
+		}
+		return
+	}
 	if control == nil || slices.ContainsFunc(e.Hold.GetNeeds(), func(id string) bool { return slices.Contains(control.Lacks, id) }) {
 		return
 	}
@@ -240,4 +247,11 @@ func (w *walk) differsFromLastLoss(e *Entry, round *api.Round) bool {
 	}
 	return slices.ContainsFunc(round.Dependants, isNew) || slices.ContainsFunc(lost.Suspect.Tree.Without, isBack) ||
 		e.Trial.OnHosts && lost.Settings != round.Settings
+}
+
+// mayBuildBesideParent reports whether a suspect can have a round of builds alone. The control may then be a tree that no host may run.
+// Later suspects wait for this one, so without that round no tree might ever pass and become its control.
+func (w *walk) mayBuildBesideParent(e *Entry) bool {
+	failedToBuild := e.Suspect() && !e.OnHosts()
+	return failedToBuild && e.Out && e.Parent != nil && e.Parent.Seq >= w.tip && len(e.Hold.Needs) == 0
 }
