@@ -118,6 +118,12 @@ func (e Evidence) fixes(fault *Entry) bool {
 	return e.Status == Passed && e.Canaries.PassedIn(fault.FailedIn()...)
 }
 
+// doesWell reports whether a tree has passed or is running. A round has a control of its own, so the search for a suspect need not wait
+// for the end of a bake.
+func (e Evidence) doesWell() bool {
+	return e.Status == Passed || (e.Status == Untried && e.Canaries.Running.GetOpened() != nil)
+}
+
 // awaitsResult reports whether builders or canaries have yet to say something about a tree, and may still do so.
 func (e Evidence) awaitsResult() bool {
 	return e.Status == Unbuilt || e.Status == Untried && e.Canaries.Cancelled < MaxCancelledRuns

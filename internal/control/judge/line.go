@@ -17,7 +17,8 @@ type Review struct {
 // Judge reviews a branch. It changes nothing that it is given.
 func Judge(b *Branch) Review {
 	w := newWalk(b, math.MaxUint64)
-	if head := w.line.Head(); slices.ContainsFunc(w.out, func(e *Entry) bool { return e.returnsAt > head.seq() }) {
+	head := w.line.Head()
+	if slices.ContainsFunc(w.out, func(e *Entry) bool { return e.returnsAt > head.seq() }) && !w.restsOnItsRun(head) {
 		// The commit with which another was to return has been left out itself. On a quiet branch no later one would come.
 		w = newWalk(b, head.seq())
 	}
@@ -29,6 +30,13 @@ func Judge(b *Branch) Review {
 		}
 	}
 	return Review{Line: w.line, Agenda: w.line.agenda()}
+}
+
+// restsOnItsRun reports whether an entry is the head only because its unfinished run makes a suspect of the next. If a commit returned in
+// its tree, that run would be cancelled, and the suspicion with it, again and again.
+func (w *walk) restsOnItsRun(head *Entry) bool {
+	isSuspectedChild := func(e *Entry) bool { return e.Parent == head && e.Suspect() }
+	return head != nil && head.Status == Untried && head.doesWell() && slices.ContainsFunc(w.out, isSuspectedChild)
 }
 
 func (e *Entry) seq() uint64 {
@@ -271,9 +279,7 @@ func (w *walk) beginsAFault(e *Entry) bool {
 	case BuildFailed:
 		return !w.BuiltElsewhere && p.Status >= Untried
 	case Failed:
-		// A round has a control of its own, so it need not wait for the end of the parent's bake.
-		doesWell := p.Status == Passed || p.Status == Untried && p.Canaries.Running.GetOpened() != nil
-		return !w.Outage && !w.belowFloor(p.Commit) && doesWell
+		return !w.Outage && !w.belowFloor(p.Commit) && p.doesWell()
 	}
 	return false
 }
