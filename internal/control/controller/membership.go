@@ -208,8 +208,17 @@ func (membership) GetRoster(ctx context.Context, _ *api.GetRosterRequest) (*api.
 func (membership) Leave(ctx context.Context, _ *api.LeaveRequest) (*api.Done, error) {
 	who := caller(ctx)
 	_, err := read(ctx, func(t *term) (*api.Done, uint64, error) { return nil, 0, t.state.CheckLeave(who) })
-	if err != nil {
-		return nil, err
+	if err == nil {
+		_, err = done(ctx, &api.Command{Kind: &api.Command_Leave{Leave: &api.Node{Name: who.Name, PublicKey: who.PublicKey}}})
 	}
-	return done(ctx, &api.Command{Kind: &api.Command_Leave{Leave: &api.Node{Name: who.Name, PublicKey: who.PublicKey}}})
+	if connect.CodeOf(err) != connect.CodePermissionDenied {
+		return &api.Done{}, err
+	}
+	// The order has no key, so an attempt that an earlier leader took makes this one look like a stranger's.
+	return read(ctx, func(t *term) (*api.Done, uint64, error) {
+		if !t.state.HasLeft(who) {
+			return nil, 0, err
+		}
+		return &api.Done{}, t.state.DecidedIndex(), nil
+	})
 }

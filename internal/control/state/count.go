@@ -106,6 +106,12 @@ func (s *State) CheckLeave(who *api.Node) error {
 	return nil
 }
 
+// HasLeft reports whether the holder of a certificate has retired itself.
+func (s *State) HasLeft(who *api.Node) bool {
+	n := s.byName[who.GetName()]
+	return n.GetLeft() && bytes.Equal(n.PublicKey, who.PublicKey)
+}
+
 // leave retires a host at its own request. Running rollouts go on counting it: otherwise whoever stole its key could turn
 // a failure on that host into a success.
 func (s *State) leave(who *api.Node) error {

@@ -48,6 +48,9 @@ const (
 
 var readLimit = connect.WithReadMaxBytes(fleet.MaxLeaderLinkBytes)
 
+// ordersWithoutKey are the orders that need no key, because repeating one changes nothing.
+var ordersWithoutKey = []string{apiconnect.MembershipLeaveProcedure, apiconnect.ControlRegisterBuildProcedure}
+
 // A Client has every call of the API, and is safe for concurrent use. It fills in an order's key if that is empty, so
 // sending the same message again is a retry and not a new order. Its errors are *connect.Error.
 type Client struct {
@@ -151,7 +154,7 @@ func (f *failure) callError(fateUnknown bool) error {
 
 func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		isOrder := ensureKey(request.Any().(proto.Message))
+		isOrder := ensureKey(request.Any().(proto.Message)) || slices.Contains(ordersWithoutKey, request.Spec().Procedure)
 		began, fateUnknown := time.Now(), false
 		best := &failure{code: connect.CodeUnavailable, err: errors.New("the member list names no controller")}
 		for round := 0; ; round++ {
@@ -267,7 +270,7 @@ func encodes(request connect.AnyRequest) bool {
 	return err == nil
 }
 
-// ensureKey gives an order an idempotency key if it has none, and reports whether the message is an order.
+// ensureKey gives an order an idempotency key if it has none, and reports whether the message has a key.
 func ensureKey(message proto.Message) bool {
 	m := message.ProtoReflect()
 	key := m.Descriptor().Fields().ByName("key")
