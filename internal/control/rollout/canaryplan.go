@@ -79,7 +79,7 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 			} else if k.waitedSinceFailure(e, fleet.RetryPause) && ready(svc, e) {
 				place(e, k.trustedIn(k.ifTrusted(e.Canaries.FailedIn())...))
 			}
-		case e.Failing() || k.cleared(svc, e) || svc.Barred(e.Storing) != nil:
+		case e.Failing() || k.cleared(svc, e) || k.judgedEarly(e) || svc.Barred(e.Storing) != nil:
 		case ready(svc, e):
 			place(e, k.trustedIn(k.regionsFor(e)...))
 		case e.Status == judge.Unbuilt && k.builds.BuiltOrUploading(k.now(), svc, e.Commit):
@@ -158,6 +158,11 @@ func (k *canaries) cleared(svc *state.Service, e *judge.Entry) bool {
 	}
 	givenUp := e.Canaries.Cancelled >= judge.MaxCancelledRuns && e.Canaries.Running == nil
 	return e.Canaries.PassedIn(k.regionsFor(e)...) || givenUp && wavesCanStandIn(svc)
+}
+
+// judgedEarly reports whether the canaries are done with a build whose builder is not.
+func (k *canaries) judgedEarly(e *judge.Entry) bool {
+	return e.Status == judge.Unbuilt && (len(e.Canaries.Failures) > 0 || e.Canaries.PassedIn(k.regionsFor(e)...))
 }
 
 // waitedSinceFailure reports whether a pause has gone by since a failing commit's last run. It grows with the failure's age.
