@@ -42,7 +42,7 @@ Most came from an order or a force push meeting a hold. The explorer gives no or
 | A commit is freed while the head is bad. | The train stopped for good. | What returned was suspected, cleared and suspected again. |
 | A bad commit with a dependant is freed. | The same. | The dependant was suspected, and had no control. |
 | An outage fails a sound commit's first rounds, and a commit that needs it is bad. | The sound commit was reverted. | It had only one round without its dependants, however early. Now one follows the loss that decides the revert. |
-| A commit that was held unbuilt is freed, and conflicts with a held one. | No freed commit returns. **Open, as J1.** | The conflict shows in a later tree, and is put down to nobody. |
+| A commit that was held unbuilt is freed, and conflicts with a held one. | No freed commit returns. Mended later, as [J1](bugs/J1-a-conflict-kept-freed-commits-from-returning.md). | The conflict shows in a later tree, and is put down to nobody. |
 | A commit ships before one that it lacked. | Its round compared unequal trees (explorer, seed 7310009). | Its parent had a commit that it lacked. |
 
 The dropped revert and the freed commits were found by a throwaway generator over the table's `world`: up to fourteen random merges, orders, reverts,

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -151,6 +152,11 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 		alone := w.examine(c, ids(stillOut), nil)
 		if fails && (w.Live(c) || alone.fixes(e)) && !w.Outage && !w.inherits(e) {
 			w.suspectReturning(e)
+			w.step(c, later)
+			return
+		}
+		if e.Status == Conflicting && (w.Live(c) || alone.Status > Conflicting) {
+			w.findConflictOnReturn(e)
 			w.step(c, later)
 			return
 		}
@@ -379,6 +385,37 @@ func (w *walk) suspectReturning(failed *Entry) {
 			e.OnTrial, e.Hold.Reason, suspects = false, api.Hold_REASON_NEEDS, append(suspects, e)
 		}
 	}
+}
+
+// findConflictOnReturn takes a tree that git cannot make because of some commit that returns in it, and halves those to find the first.
+// That one needs what it conflicts with. Until it is found, only as many return as the next step of the search takes.
+func (w *walk) findConflictOnReturn(e *Entry) {
+	returning := slices.SortedFunc(slices.Values(e.returning), func(a, b *Entry) int { return cmp.Compare(a.Seq, b.Seq) })
+	letReturn := func(n int) *Entry {
+		for i, back := range returning {
+			if back.returnsAt = e.Seq; i >= n {
+				back.returnsAt++
+			}
+		}
+		lacking, returned := w.releasedBy(e.Commit, true)
+		return w.examine(e.Commit, ids(lacking), returned)
+	}
+	fit, tooMany := 0, len(returning)
+	for fit+1 < tooMany {
+		switch n := (fit + tooMany) / 2; letReturn(n).Status {
+		case Unbuilt:
+			return
+		case Conflicting:
+			tooMany = n
+		default:
+			fit = n
+		}
+	}
+	conflicting, first := letReturn(tooMany), returning[fit]
+	lacking, _ := w.releasedBy(e.Commit, true)
+	letReturn(len(returning))
+	first.Hold.Reason, first.Hold.Needs = api.Hold_REASON_NEEDS, slices.Concat(first.Hold.Needs, ids(w.needs(conflicting, lacking)))
+	first.returnsAt = e.Seq + 1
 }
 
 // takeBack puts commits in the line again, because one that must not be left out needs them. That one may be their fix. It reports

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestBugJ1AFreedCommitThatConflictsWithAHeldOneKeepsOthersFromReturning(t *testing.T) {
+func TestAFreedCommitThatConflictsWithAHeldOneLetsOthersReturn(t *testing.T) {
 	w := newWorld(t)
 	w.needs = map[string]string{"more": "bad"}
 	w.merge("a bad more b")
