@@ -3,7 +3,6 @@ package rollout_test
 import (
 	"testing"
 
-
 	"github.com/fleetwave/fleetwave/api"
 )
 
