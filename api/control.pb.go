@@ -474,8 +474,10 @@ func (x *GetKeyUseRequest) GetService() string {
 }
 
 type GetKeyUseResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Used          bool                   `protobuf:"varint,1,opt,name=used,proto3" json:"used,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Used  bool                   `protobuf:"varint,1,opt,name=used,proto3" json:"used,omitempty"`
+	// The present fleet time, for StartRolloutRequest.begun_fleet_ms.
+	FleetMs       int64 `protobuf:"varint,5800,opt,name=fleet_ms,json=fleetMs,proto3" json:"fleet_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +517,13 @@ func (x *GetKeyUseResponse) GetUsed() bool {
 		return x.Used
 	}
 	return false
+}
+
+func (x *GetKeyUseResponse) GetFleetMs() int64 {
+	if x != nil {
+		return x.FleetMs
+	}
+	return 0
 }
 
 type SetSecretRequest struct {
@@ -663,7 +672,10 @@ type Secret struct {
 	Ciphertext []byte `protobuf:"bytes,8,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
 	Generation uint32 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Set once it has been a forge's token or a comparison's: the only site to which it, or any later version, may be sent. No program can have it.
-	ForgeUrl      string `protobuf:"bytes,250,opt,name=forge_url,json=forgeUrl,proto3" json:"forge_url,omitempty"`
+	ForgeUrl string `protobuf:"bytes,250,opt,name=forge_url,json=forgeUrl,proto3" json:"forge_url,omitempty"`
+	// It was set after the last restore, while its service was unknown, and so is newer than what hosts have. held says that it is to wait for a build.
+	SetAfterLoss  bool `protobuf:"varint,5800,opt,name=set_after_loss,json=setAfterLoss,proto3" json:"set_after_loss,omitempty"`
+	Held          bool `protobuf:"varint,5801,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +778,20 @@ func (x *Secret) GetForgeUrl() string {
 		return x.ForgeUrl
 	}
 	return ""
+}
+
+func (x *Secret) GetSetAfterLoss() bool {
+	if x != nil {
+		return x.SetAfterLoss
+	}
+	return false
+}
+
+func (x *Secret) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 type ListSecretsRequest struct {
@@ -2037,7 +2063,9 @@ type StartRolloutRequest struct {
 	DespiteFreeze bool   `protobuf:"varint,6,opt,name=despite_freeze,json=despiteFreeze,proto3" json:"despite_freeze,omitempty"`
 	Reason        string `protobuf:"bytes,580,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Only for an upgrade of the agents: its own waves and bake.
-	Policy        *Policy `protobuf:"bytes,9100,opt,name=policy,proto3" json:"policy,omitempty"`
+	Policy *Policy `protobuf:"bytes,9100,opt,name=policy,proto3" json:"policy,omitempty"`
+	// When the caller set out to give this order, if it has had to upload first. The order is refused if it would undo a later one.
+	BegunFleetMs  int64 `protobuf:"varint,5800,opt,name=begun_fleet_ms,json=begunFleetMs,proto3" json:"begun_fleet_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2126,6 +2154,13 @@ func (x *StartRolloutRequest) GetPolicy() *Policy {
 		return x.Policy
 	}
 	return nil
+}
+
+func (x *StartRolloutRequest) GetBegunFleetMs() int64 {
+	if x != nil {
+		return x.BegunFleetMs
+	}
+	return 0
 }
 
 type GetRolloutRequest struct {
@@ -7900,9 +7935,10 @@ const file_control_proto_rawDesc = "" +
 	"\x10pending_settings\x18Z \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"I\n" +
 	"\x10GetKeyUseRequest\x12\x1b\n" +
 	"\torder_key\x18\x01 \x01(\tR\borderKey\x12\x18\n" +
-	"\aservice\x18\x02 \x01(\tR\aservice\"'\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\"C\n" +
 	"\x11GetKeyUseResponse\x12\x12\n" +
-	"\x04used\x18\x01 \x01(\bR\x04used\"\x83\x01\n" +
+	"\x04used\x18\x01 \x01(\bR\x04used\x12\x1a\n" +
+	"\bfleet_ms\x18\xa8- \x01(\x03R\afleetMs\"\x83\x01\n" +
 	"\x10SetSecretRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
@@ -7911,7 +7947,7 @@ const file_control_proto_rawDesc = "" +
 	"\broll_out\x18\x05 \x01(\bR\arollOut\"w\n" +
 	"\x11SetSecretResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12H\n" +
-	"\x10pending_settings\x18\x02 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"\x94\x02\n" +
+	"\x10pending_settings\x18\x02 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"\xd0\x02\n" +
 	"\x06Secret\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -7926,7 +7962,9 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\t \x01(\rR\n" +
 	"generation\x12\x1c\n" +
-	"\tforge_url\x18\xfa\x01 \x01(\tR\bforgeUrl\".\n" +
+	"\tforge_url\x18\xfa\x01 \x01(\tR\bforgeUrl\x12%\n" +
+	"\x0eset_after_loss\x18\xa8- \x01(\bR\fsetAfterLoss\x12\x13\n" +
+	"\x04held\x18\xa9- \x01(\bR\x04held\".\n" +
 	"\x12ListSecretsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\"E\n" +
 	"\x13ListSecretsResponse\x12.\n" +
@@ -8029,7 +8067,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\"'\n" +
 	"\x0fGetBuildRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\"\xf7\x01\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\"\x9e\x02\n" +
 	"\x13StartRolloutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -8038,7 +8076,8 @@ const file_control_proto_rawDesc = "" +
 	"\aif_idle\x18\x05 \x01(\bR\x06ifIdle\x12%\n" +
 	"\x0edespite_freeze\x18\x06 \x01(\bR\rdespiteFreeze\x12\x17\n" +
 	"\x06reason\x18\xc4\x04 \x01(\tR\x06reason\x12-\n" +
-	"\x06policy\x18\x8cG \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\"F\n" +
+	"\x06policy\x18\x8cG \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\x12%\n" +
+	"\x0ebegun_fleet_ms\x18\xa8- \x01(\x03R\fbegunFleetMs\"F\n" +
 	"\x11GetRolloutRequest\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\"E\n" +

@@ -4075,8 +4075,12 @@ type Goal struct {
 	StopFirstThrough uint64 `protobuf:"varint,640,opt,name=stop_first_through,json=stopFirstThrough,proto3" json:"stop_first_through,omitempty"`
 	// The service's file does not state start-first. So a host stops a program first if its successor would write to the same files.
 	ForbidsSharing bool `protobuf:"varint,757,opt,name=forbids_sharing,json=forbidsSharing,proto3" json:"forbids_sharing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Hosts only keep these two for the controllers, which read them after a restore. They have digests of the builds that were barred last,
+	// and of the rollouts that succeeded last, end to end.
+	RecentBars      []byte `protobuf:"bytes,5800,opt,name=recent_bars,json=recentBars,proto3" json:"recent_bars,omitempty"`
+	RecentSuccesses []byte `protobuf:"bytes,5801,opt,name=recent_successes,json=recentSuccesses,proto3" json:"recent_successes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Goal) Reset() {
@@ -4242,6 +4246,20 @@ func (x *Goal) GetForbidsSharing() bool {
 		return x.ForbidsSharing
 	}
 	return false
+}
+
+func (x *Goal) GetRecentBars() []byte {
+	if x != nil {
+		return x.RecentBars
+	}
+	return nil
+}
+
+func (x *Goal) GetRecentSuccesses() []byte {
+	if x != nil {
+		return x.RecentSuccesses
+	}
+	return nil
 }
 
 // Tells a set of hosts which release to run. Policies such as waves produce assignments; hosts and relays only follow them.
@@ -4532,7 +4550,9 @@ type Rollout struct {
 	// Who let the release through the stage's gate, if that needs an approval.
 	ApprovedBy string `protobuf:"bytes,172,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"`
 	// The reason that an operator gave for shipping it.
-	Reason        string `protobuf:"bytes,580,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,580,opt,name=reason,proto3" json:"reason,omitempty"`
+	// As in StartRolloutRequest.
+	BegunFleetMs  int64 `protobuf:"varint,5800,opt,name=begun_fleet_ms,json=begunFleetMs,proto3" json:"begun_fleet_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4761,6 +4781,13 @@ func (x *Rollout) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Rollout) GetBegunFleetMs() int64 {
+	if x != nil {
+		return x.BegunFleetMs
+	}
+	return 0
 }
 
 type Wave struct {
@@ -7161,7 +7188,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
 	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
 	"\tfor_group\x18d \x01(\bR\bforGroup\x12\x16\n" +
-	"\x06stored\x18e \x01(\bR\x06stored\"\xf7\x06\n" +
+	"\x06stored\x18e \x01(\bR\x06stored\"\xc5\a\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -7183,7 +7210,10 @@ const file_fleet_proto_rawDesc = "" +
 	"older_good\x18\x0e \x03(\tR\tolderGood\x12\x1d\n" +
 	"\tdismissal\x18\xd8\x04 \x01(\bR\tdismissal\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12(\n" +
-	"\x0fforbids_sharing\x18\xf5\x05 \x01(\bR\x0eforbidsSharing\x1aA\n" +
+	"\x0fforbids_sharing\x18\xf5\x05 \x01(\bR\x0eforbidsSharing\x12 \n" +
+	"\vrecent_bars\x18\xa8- \x01(\fR\n" +
+	"recentBars\x12*\n" +
+	"\x10recent_successes\x18\xa9- \x01(\fR\x0frecentSuccesses\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x92\x03\n" +
@@ -7206,7 +7236,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfallback\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\"=\n" +
 	"\vPermitScope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\xfc\a\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\xa3\b\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -7242,7 +7272,8 @@ const file_fleet_proto_rawDesc = "" +
 	"stageIndex\x12 \n" +
 	"\vapproved_by\x18\xac\x01 \x01(\tR\n" +
 	"approvedBy\x12\x17\n" +
-	"\x06reason\x18\xc4\x04 \x01(\tR\x06reason\"\xfd\x01\n" +
+	"\x06reason\x18\xc4\x04 \x01(\tR\x06reason\x12%\n" +
+	"\x0ebegun_fleet_ms\x18\xa8- \x01(\x03R\fbegunFleetMs\"\xfd\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
 	"\x06opened\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12-\n" +

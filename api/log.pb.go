@@ -115,6 +115,10 @@ type Command struct {
 	LastGoal *Goal `protobuf:"bytes,581,opt,name=last_goal,json=lastGoal,proto3" json:"last_goal,omitempty"`
 	// With apply_service: the stores have, or may have, builds of this service that the controllers have forgotten.
 	Forgotten bool `protobuf:"varint,582,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// The ids of the running rollout's new secrets with which the leader has seen a host healthy.
+	WorkingSecrets []string `protobuf:"bytes,5800,rep,name=working_secrets,json=workingSecrets,proto3" json:"working_secrets,omitempty"`
+	// The leader has seen most of the hosts that report healthy in that rollout's last wave, and each of its new secrets work.
+	MostlyHealthy bool `protobuf:"varint,5801,opt,name=mostly_healthy,json=mostlyHealthy,proto3" json:"mostly_healthy,omitempty"`
 	// With no kind: the log is durable up to this command.
 	DurableIndex uint64 `protobuf:"varint,740,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
 	// Types that are valid to be assigned to Kind:
@@ -356,6 +360,20 @@ func (x *Command) GetLastGoal() *Goal {
 func (x *Command) GetForgotten() bool {
 	if x != nil {
 		return x.Forgotten
+	}
+	return false
+}
+
+func (x *Command) GetWorkingSecrets() []string {
+	if x != nil {
+		return x.WorkingSecrets
+	}
+	return nil
+}
+
+func (x *Command) GetMostlyHealthy() bool {
+	if x != nil {
+		return x.MostlyHealthy
 	}
 	return false
 }
@@ -3576,7 +3594,9 @@ type Loss struct {
 	// The service is frozen for no other reason.
 	Froze bool `protobuf:"varint,3,opt,name=froze,proto3" json:"froze,omitempty"`
 	// The record is from a backup, so orders are likely to be lost even if no goal is.
-	FromBackup    bool `protobuf:"varint,4,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
+	FromBackup bool `protobuf:"varint,4,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
+	// The hosts and stages of a file that has been applied meanwhile, if the record's rollouts are in their way. They take effect with keep.
+	Placement     *Service `protobuf:"bytes,5800,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3637,6 +3657,13 @@ func (x *Loss) GetFromBackup() bool {
 		return x.FromBackup
 	}
 	return false
+}
+
+func (x *Loss) GetPlacement() *Service {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
 }
 
 type AgedRelease struct {
@@ -5173,7 +5200,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xff#\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xd1$\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -5195,7 +5222,9 @@ const file_log_proto_rawDesc = "" +
 	"\fgroup_digest\x18\x8cG \x01(\fR\vgroupDigest\x125\n" +
 	"\areceipt\x18\x8dG \x01(\v2\x1a.fleetwave.v1.OrderReceiptR\areceipt\x120\n" +
 	"\tlast_goal\x18\xc5\x04 \x01(\v2\x12.fleetwave.v1.GoalR\blastGoal\x12\x1d\n" +
-	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x12$\n" +
+	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x12(\n" +
+	"\x0fworking_secrets\x18\xa8- \x03(\tR\x0eworkingSecrets\x12&\n" +
+	"\x0emostly_healthy\x18\xa9- \x01(\bR\rmostlyHealthy\x12$\n" +
 	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
@@ -5524,14 +5553,15 @@ const file_log_proto_rawDesc = "" +
 	"\ffile_changes\x18\xa9\x05 \x03(\v2\x18.fleetwave.v1.FileChangeR\vfileChanges\x1a<\n" +
 	"\x0eGaveWayMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x85\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbb\x01\n" +
 	"\x04Loss\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12%\n" +
 	"\x0eknown_revision\x18\x02 \x01(\rR\rknownRevision\x12\x14\n" +
 	"\x05froze\x18\x03 \x01(\bR\x05froze\x12\x1f\n" +
 	"\vfrom_backup\x18\x04 \x01(\bR\n" +
-	"fromBackup\"Y\n" +
+	"fromBackup\x124\n" +
+	"\tplacement\x18\xa8- \x01(\v2\x15.fleetwave.v1.ServiceR\tplacement\"Y\n" +
 	"\vAgedRelease\x12/\n" +
 	"\arelease\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"\xe7\x01\n" +
@@ -5876,33 +5906,34 @@ var file_log_proto_depIdxs = []int32{
 	27,  // 113: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
 	25,  // 114: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
 	36,  // 115: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	88,  // 116: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	89,  // 117: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	60,  // 118: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	45,  // 119: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	89,  // 120: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	88,  // 121: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 122: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	88,  // 123: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	88,  // 124: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	46,  // 125: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	86,  // 126: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	87,  // 127: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	85,  // 128: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	85,  // 129: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	78,  // 130: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	46,  // 131: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	90,  // 132: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	48,  // 133: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	85,  // 134: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	91,  // 135: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	86,  // 136: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	88,  // 137: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	138, // [138:138] is the sub-list for method output_type
-	138, // [138:138] is the sub-list for method input_type
-	138, // [138:138] is the sub-list for extension type_name
-	138, // [138:138] is the sub-list for extension extendee
-	0,   // [0:138] is the sub-list for field type_name
+	57,  // 116: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	88,  // 117: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	89,  // 118: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	60,  // 119: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	45,  // 120: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	89,  // 121: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	88,  // 122: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 123: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	88,  // 124: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	88,  // 125: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	46,  // 126: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	86,  // 127: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	87,  // 128: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	85,  // 129: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	85,  // 130: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	78,  // 131: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	46,  // 132: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	90,  // 133: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	48,  // 134: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	85,  // 135: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	91,  // 136: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	86,  // 137: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	88,  // 138: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	139, // [139:139] is the sub-list for method output_type
+	139, // [139:139] is the sub-list for method input_type
+	139, // [139:139] is the sub-list for extension type_name
+	139, // [139:139] is the sub-list for extension extendee
+	0,   // [0:139] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
