@@ -4552,7 +4552,9 @@ type Rollout struct {
 	// The reason that an operator gave for shipping it.
 	Reason string `protobuf:"bytes,580,opt,name=reason,proto3" json:"reason,omitempty"`
 	// As in StartRolloutRequest.
-	BegunFleetMs  int64 `protobuf:"varint,5800,opt,name=begun_fleet_ms,json=begunFleetMs,proto3" json:"begun_fleet_ms,omitempty"`
+	BegunFleetMs int64 `protobuf:"varint,5800,opt,name=begun_fleet_ms,json=begunFleetMs,proto3" json:"begun_fleet_ms,omitempty"`
+	// Until the rollout ends: the hosts that were excluded when it was accepted.
+	ExcludedHosts []byte `protobuf:"bytes,6100,opt,name=excluded_hosts,json=excludedHosts,proto3" json:"excluded_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4790,6 +4792,13 @@ func (x *Rollout) GetBegunFleetMs() int64 {
 	return 0
 }
 
+func (x *Rollout) GetExcludedHosts() []byte {
+	if x != nil {
+		return x.ExcludedHosts
+	}
+	return nil
+}
+
 type Wave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many hosts the wave should have, counting those of earlier waves.
@@ -4909,8 +4918,10 @@ type Ending struct {
 	FailedOnlyUnderTraffic bool `protobuf:"varint,161,opt,name=failed_only_under_traffic,json=failedOnlyUnderTraffic,proto3" json:"failed_only_under_traffic,omitempty"`
 	// For a stall: the traffic or a comparison went worse, and there was no control to tell the build from an outage.
 	WorseWithoutControl bool `protobuf:"varint,162,opt,name=worse_without_control,json=worseWithoutControl,proto3" json:"worse_without_control,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A success also names the hosts that were out of the count by an order: those excluded, and those retired or relabelled meanwhile.
+	Excluded      []string `protobuf:"bytes,6100,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
@@ -5018,6 +5029,13 @@ func (x *Ending) GetWorseWithoutControl() bool {
 		return x.WorseWithoutControl
 	}
 	return false
+}
+
+func (x *Ending) GetExcluded() []string {
+	if x != nil {
+		return x.Excluded
+	}
+	return nil
 }
 
 // A time in which releases or commits that had passed before fail too, because something that they depend on is down.
@@ -5805,8 +5823,10 @@ type Commit struct {
 	FreedFrom []string `protobuf:"bytes,761,rep,name=freed_from,json=freedFrom,proto3" json:"freed_from,omitempty"`
 	// It has inherited a hold in a force push, and may also have the change of a live commit. So nothing overtakes it.
 	MayHaveLiveChange bool `protobuf:"varint,762,opt,name=may_have_live_change,json=mayHaveLiveChange,proto3" json:"may_have_live_change,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a dropped commit: the seq of the newest commit at that time. The commits up to that one have it as an ancestor.
+	DroppedAfterSeq uint64 `protobuf:"varint,6100,opt,name=dropped_after_seq,json=droppedAfterSeq,proto3" json:"dropped_after_seq,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -6147,6 +6167,13 @@ func (x *Commit) GetMayHaveLiveChange() bool {
 		return x.MayHaveLiveChange
 	}
 	return false
+}
+
+func (x *Commit) GetDroppedAfterSeq() uint64 {
+	if x != nil {
+		return x.DroppedAfterSeq
+	}
+	return 0
 }
 
 // A Tree is a position on a branch, less some commits.
@@ -7236,7 +7263,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfallback\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\"=\n" +
 	"\vPermitScope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\xa3\b\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\xcb\b\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -7273,7 +7300,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\vapproved_by\x18\xac\x01 \x01(\tR\n" +
 	"approvedBy\x12\x17\n" +
 	"\x06reason\x18\xc4\x04 \x01(\tR\x06reason\x12%\n" +
-	"\x0ebegun_fleet_ms\x18\xa8- \x01(\x03R\fbegunFleetMs\"\xfd\x01\n" +
+	"\x0ebegun_fleet_ms\x18\xa8- \x01(\x03R\fbegunFleetMs\x12&\n" +
+	"\x0eexcluded_hosts\x18\xd4/ \x01(\fR\rexcludedHosts\"\xfd\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
 	"\x06opened\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12-\n" +
@@ -7283,7 +7311,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfindings\x18\x05 \x03(\tR\bfindings\x12'\n" +
 	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\x12\x1f\n" +
 	"\vextra_hosts\x18\a \x01(\rR\n" +
-	"extraHosts\"\xd8\x03\n" +
+	"extraHosts\"\xf5\x03\n" +
 	"\x06Ending\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.fleetwave.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -7295,7 +7323,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\bcanaries\x18d \x03(\tR\bcanaries\x12\x19\n" +
 	"\aignored\x18\xa0\x01 \x03(\tR\aignored\x12:\n" +
 	"\x19failed_only_under_traffic\x18\xa1\x01 \x01(\bR\x16failedOnlyUnderTraffic\x123\n" +
-	"\x15worse_without_control\x18\xa2\x01 \x01(\bR\x13worseWithoutControl\"\xc7\x02\n" +
+	"\x15worse_without_control\x18\xa2\x01 \x01(\bR\x13worseWithoutControl\x12\x1b\n" +
+	"\bexcluded\x18\xd4/ \x03(\tR\bexcluded\"\xc7\x02\n" +
 	"\bIncident\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fleetwave.v1.Incident.KindR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +
@@ -7372,7 +7401,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04pair\x18\v \x01(\bB\x02\x18\x01R\x04pair\x12'\n" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
-	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xba\f\n" +
+	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xe7\f\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -7424,7 +7453,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\brestores\x18\xf8\x05 \x03(\tR\brestores\x12\x1e\n" +
 	"\n" +
 	"freed_from\x18\xf9\x05 \x03(\tR\tfreedFrom\x120\n" +
-	"\x14may_have_live_change\x18\xfa\x05 \x01(\bR\x11mayHaveLiveChange\"8\n" +
+	"\x14may_have_live_change\x18\xfa\x05 \x01(\bR\x11mayHaveLiveChange\x12+\n" +
+	"\x11dropped_after_seq\x18\xd4/ \x01(\x04R\x0fdroppedAfterSeq\"8\n" +
 	"\x04Tree\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\tR\awithout\"\x9b\x05\n" +

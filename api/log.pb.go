@@ -4309,8 +4309,10 @@ type Notice struct {
 	// Set if it stands for this many notices that there was no room for.
 	Dropped uint32 `protobuf:"varint,580,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// That commit as the event left it, and what its revert took out.
-	Culprit       *Commit   `protobuf:"bytes,6100,opt,name=culprit,proto3" json:"culprit,omitempty"`
-	LandAgain     []*Commit `protobuf:"bytes,6101,rep,name=land_again,json=landAgain,proto3" json:"land_again,omitempty"`
+	Culprit   *Commit   `protobuf:"bytes,6100,opt,name=culprit,proto3" json:"culprit,omitempty"`
+	LandAgain []*Commit `protobuf:"bytes,6101,rep,name=land_again,json=landAgain,proto3" json:"land_again,omitempty"`
+	// When the event happened, or a little before.
+	FleetMs       int64 `protobuf:"varint,6102,opt,name=fleet_ms,json=fleetMs,proto3" json:"fleet_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4413,6 +4415,13 @@ func (x *Notice) GetLandAgain() []*Commit {
 		return x.LandAgain
 	}
 	return nil
+}
+
+func (x *Notice) GetFleetMs() int64 {
+	if x != nil {
+		return x.FleetMs
+	}
+	return 0
 }
 
 // Forbids running a build. It records a rollout's verdict, an operator's rollback or a trial's conviction.
@@ -5619,7 +5628,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x05 \x01(\bR\n" +
 	"superseded\x12+\n" +
-	"\x12last_call_fleet_ms\x18\x06 \x01(\x03R\x0flastCallFleetMs\"\xd7\x02\n" +
+	"\x12last_call_fleet_ms\x18\x06 \x01(\x03R\x0flastCallFleetMs\"\xf3\x02\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
@@ -5631,7 +5640,8 @@ const file_log_proto_rawDesc = "" +
 	"\adropped\x18\xc4\x04 \x01(\rR\adropped\x12/\n" +
 	"\aculprit\x18\xd4/ \x01(\v2\x14.fleetwave.v1.CommitR\aculprit\x124\n" +
 	"\n" +
-	"land_again\x18\xd5/ \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\"\x9b\x02\n" +
+	"land_again\x18\xd5/ \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\x12\x1a\n" +
+	"\bfleet_ms\x18\xd6/ \x01(\x03R\afleetMs\"\x9b\x02\n" +
 	"\x03Bar\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12)\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
