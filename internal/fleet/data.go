@@ -47,8 +47,11 @@ func SharesDataUnasked(s *api.Service, run *api.Run) bool {
 	return sharesData(run) && !s.GetStartFirstStated()
 }
 
+// HasData reports whether a program may have something to save: its settings say so, or its supervisor has found files in its home.
+func HasData(p *api.Program) bool { return KeepsData(p.GetRelease().GetRun()) || p.GetHomeInUse() }
+
 // MayKill reports whether a program may be killed once its drain is over. Otherwise its host waits for it to exit.
-func MayKill(p *api.Program) bool { return !KeepsData(p.GetRelease().GetRun()) || DrainFor(p).Stated }
+func MayKill(p *api.Program) bool { return !HasData(p) || DrainFor(p).Stated }
 
 func statesDrain(run *api.Run) bool {
 	return run.GetDrainStated() || Millis(run.GetDrainMs()) != DefaultDrain
@@ -64,7 +67,13 @@ func DrainFor(p *api.Program) *api.Drain { return cmp.Or(p.GetNewerDrain(), Drai
 
 // dropIdleMarks clears the marks that make no difference, so that stating such a default changes no release.
 func dropIdleMarks(s *api.Service) {
-	s.StartFirstStated = s.StartFirstStated && s.Run.Replace == api.Run_REPLACE_START_FIRST && (KeepsData(s.Run) || HasOwnHome(s.Run))
+	mayHaveData := KeepsData(s.Run) || HasOwnHome(s.Run)
+	s.StartFirstStated = s.StartFirstStated && s.Run.Replace == api.Run_REPLACE_START_FIRST && mayHaveData
 	s.Run.StopSignalStated = s.Run.StopSignalStated && s.Run.Runtime == api.Run_RUNTIME_CONTAINER && s.Run.StopSignal == "SIGTERM"
-	s.Run.DrainStated = s.Run.DrainStated && KeepsData(s.Run) && Millis(s.Run.DrainMs) == DefaultDrain
+	s.Run.DrainStated = s.Run.DrainStated && mayHaveData && Millis(s.Run.DrainMs) == DefaultDrain
+}
+
+// UrgentHandOver is how long a supervisor has to give way to another, when a switch waits for that. It is then killed.
+func UrgentHandOver(serving *api.Run) time.Duration {
+	return min(Millis(serving.GetDrainMs())/2, 2*time.Minute)
 }

@@ -63,7 +63,7 @@ func (m *Machine) stopUnwanted() {
 // shutDown stops the serving program, and then the supervisor.
 func (m *Machine) shutDown() {
 	switch p := m.serving(); {
-	case m.awaitsSave():
+	case m.awaitsSave() || m.awaitsNewSupervisor():
 	case p != nil:
 		m.stop(p, "the goal assigns nothing to this host")
 	case m.supervisorInUse && len(m.supervisor.Programs) == 0:
@@ -109,7 +109,7 @@ func (m *Machine) start() {
 	if m.hasUncountedFailure(r) {
 		return // Counting the last failure may make the host give up on the release.
 	}
-	if !m.hasFolders(r) || m.mustSaveRunning(r) {
+	if !m.hasFolders(r) || m.awaitsNewSupervisor() || m.mustSaveRunning(r) {
 		return
 	}
 
@@ -150,7 +150,7 @@ func (m *Machine) switchTo(p *api.Program) {
 	if m.onlyWatches(m.want) || !m.reached(time.Duration(p.ReadyNs)+m.probation(m.want)) {
 		return
 	}
-	if ends, permitted := m.mayActivate(m.want); permitted && m.diskAllows(m.want) {
+	if ends, permitted := m.mayActivate(m.want); permitted && m.diskAllows(m.want) && m.mayTakeOver(p) {
 		m.order("switch to "+name(m.want)+": it is ready, and "+m.reason(), &api.SupervisorOrder{
 			Order: &api.SupervisorOrder_Switch{Switch: &api.SwitchProgram{Program: p.Id, ByNs: int64(ends)}},
 		})

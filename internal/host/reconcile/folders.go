@@ -68,7 +68,9 @@ func (m *Machine) reviewFolders() {
 // FoundFolders takes the result of a FindFolders.
 func (m *Machine) FoundFolders(now time.Duration, r *api.Release, homeInUse bool, err error) {
 	if fleet.HasOwnHome(r.Run) {
-		m.homeInUse = homeInUse
+		// A successor may make a file as it starts, and remove it when it is stopped for that. It must not be started beside the same program again.
+		user := m.serving().GetId()
+		m.homeInUse, m.homeUser = homeInUse || m.homeInUse && m.homeUser == user, user
 	}
 	m.folders[r.Id] = &folderSearch{release: r, ended: now, err: err}
 }

@@ -92,6 +92,7 @@ type Machine struct {
 	*prover
 	turn       turn
 	sentDrains map[uint64]sentDrain // by program
+	handOver   handOver
 
 	// The choice of the last step.
 	want          *api.Release // what the host should be running; nil for nothing

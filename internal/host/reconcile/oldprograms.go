@@ -81,3 +81,27 @@ func (ps *programs) overdueTrouble() string {
 	}
 	return fmt.Sprintf("waiting for %s (process %d) to exit: it has data, and run.drain is not stated", name(p.Release), p.Pid)
 }
+
+// A handOver is the last request that an earlier version's supervisor give way.
+type handOver struct {
+	program uint64 // the one that was serving
+	giveUp  time.Duration
+}
+
+// awaitsNewSupervisor has a supervisor replaced that could kill the serving program while it saves, and reports whether that is still to be
+// waited for. The wait ends, since a supervisor whose program would not outlive it is never replaced.
+func (m *Machine) awaitsNewSupervisor() bool {
+	p := m.serving()
+	if p == nil || !m.KeepsFolders || m.supervisor.WaitsForData {
+		return false
+	}
+	// The home is looked into only before a start.
+	if run := p.Release.GetRun(); !fleet.KeepsData(run) && (!fleet.HasOwnHome(run) || !m.homeInUse && m.want != nil) {
+		return false
+	}
+	if m.handOver.program != p.Id {
+		m.handOver = handOver{p.Id, m.now + fleet.UrgentHandOver(p.Release.GetRun()) + fleet.SupervisorKillAfter}
+		m.order("replace the supervisor: it could kill "+name(p.Release)+" while that saves", &api.SupervisorOrder{Order: &api.SupervisorOrder_HandOver{}})
+	}
+	return !m.reached(m.handOver.giveUp)
+}

@@ -19,7 +19,9 @@ type releases struct {
 	dirty    bool            // memory has changed since the last Save began
 	// homeInUse says that the service's home had files at the last look.
 	homeInUse bool
-	folders   map[string]*folderSearch // by release
+	// homeUser is the program that was serving then, or zero.
+	homeUser uint64
+	folders  map[string]*folderSearch // by release
 
 	// These are by rollout, and only for failures since the agent started.
 	failedAt     map[string]time.Duration // when the last failure was counted

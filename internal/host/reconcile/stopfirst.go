@@ -16,6 +16,23 @@ func (rs *releases) exclusive(a, b *api.Release) bool {
 		a.GetRun().GetReplace() == api.Run_REPLACE_STOP_FIRST || b.GetRun().GetReplace() == api.Run_REPLACE_STOP_FIRST
 }
 
+// mayTakeOver reports whether a ready program may have the traffic. The home may have got its first files since that was started, and it
+// would then serve without them. So it is stopped, to be started again once the old program has gone.
+func (m *Machine) mayTakeOver(next *api.Program) bool {
+	old := m.serving()
+	if old == nil || !m.goal.GetForbidsSharing() || !fleet.HasOwnHome(old.Release.GetRun()) || !fleet.HasOwnHome(next.Release.GetRun()) {
+		return true
+	}
+	if !m.hasFolders(next.Release) {
+		return false
+	}
+	delete(m.folders, next.Release.Id)
+	if m.homeInUse {
+		m.stop(next, "the home that it shares with "+name(old.Release)+" has come into use")
+	}
+	return !m.homeInUse
+}
+
 // awaitsExit reports whether the release must wait until a program that it may not run beside has exited. That is any
 // program which has processes and is not serving, since stopUnwanted stops all of those.
 func (m *Machine) awaitsExit(r *api.Release) bool {

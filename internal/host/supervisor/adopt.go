@@ -48,7 +48,7 @@ func (s *supervisor) saveWith(serving *program) {
 		r.Serving = serving.record()
 	}
 	for _, p := range running {
-		stopping := p != serving && p.isRunning() && (fleet.KeepsData(p.run) || s.handsOverAll)
+		stopping := p != serving && p.isRunning() && (fleet.HasData(p.status) || s.handsOverAll)
 		if stopping {
 			r.Stopping = append(r.Stopping, p.record())
 		}
@@ -105,7 +105,7 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDirs []string, err error)
 	survivor := r.survivor(s.dir)
 	if survivor == nil && r.Serving != nil {
 		// The program may have died only after the agent had spared its processes.
-		if fleet.KeepsData(r.Serving.run()) {
+		if r.Serving.hasData() {
 			r.Serving, r.Stopping = nil, append(r.Stopping, r.Serving)
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), fleet.SupervisorKillAfter/2)
@@ -296,10 +296,12 @@ func (p *process) reopenOutput() (*os.File, error) {
 	return nil, nil
 }
 
-func (r *programRecord) run() *api.Run {
+func (r *programRecord) run() *api.Run { return r.order().GetRelease().GetRun() }
+
+func (r *programRecord) order() *api.StartProgram {
 	order := new(api.StartProgram)
 	_ = proto.Unmarshal(r.Order, order)
-	return order.GetRelease().GetRun()
+	return order
 }
 
 // drain stops a program that has no supervisor, and reports whether it has exited. It is otherwise to be killed, unless the context has ended.
@@ -307,7 +309,8 @@ func (r *programRecord) run() *api.Run {
 func (r *programRecord) drain(ctx context.Context, save func(*api.Program)) (exited bool) {
 	run, container, status := r.run(), r.Container.Container(), new(api.Program)
 	_ = proto.Unmarshal(r.Status, status)
-	if !status.Signalled && !commandRuns(r.Container, run) && !fleet.KeepsData(run) {
+	status.HomeInUse = status.HomeInUse || r.Template.usesHome(r.order())
+	if !status.Signalled && !commandRuns(r.Container, run) && !fleet.HasData(status) {
 		return true
 	}
 	mainFirst := run.GetSignalMainFirst() && commandRuns(r.Container, run)
@@ -318,19 +321,19 @@ func (r *programRecord) drain(ctx context.Context, save func(*api.Program)) (exi
 	}
 	status.Signalled, status.OthersAwaitSignal = true, status.OthersAwaitSignal || mainFirst
 	save(status)
-	if fleet.MayKill(status) {
-		var cancel context.CancelFunc
-		ctx, cancel = withRunningTimeout(ctx, fleet.Millis(fleet.DrainFor(status).Ms))
-		defer cancel()
-	}
+	limited, cancel := withRunningTimeout(ctx, fleet.Millis(fleet.DrainFor(status).Ms))
+	defer cancel()
 	for !contain.IsEmpty(container) {
 		if status.OthersAwaitSignal && !commandRuns(r.Container, run) {
 			contain.Signal(container, r.StopSignal)
 			status.OthersAwaitSignal = false
 			save(status)
 		}
-		if !wait.Sleep(ctx, emptyPoll) {
-			return false
+		if !wait.Sleep(limited, emptyPoll) {
+			status.HomeInUse = status.HomeInUse || r.Template.usesHome(r.order())
+			if limited = ctx; ctx.Err() != nil || fleet.MayKill(status) {
+				return false
+			}
 		}
 	}
 	return true
@@ -383,7 +386,7 @@ func (s *supervisor) replacePrograms() {
 	}
 }
 
-// isStateful reports whether the program's settings show that it keeps something which it may have to save.
+// isStateful reports whether the program is known to keep something which it may have to save. The caller holds mu.
 func (p *program) isStateful() bool {
-	return fleet.KeepsData(p.run) || p.run.GetReplace() == api.Run_REPLACE_STOP_FIRST
+	return fleet.HasData(p.status) || p.run.GetReplace() == api.Run_REPLACE_STOP_FIRST
 }

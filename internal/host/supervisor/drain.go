@@ -53,8 +53,9 @@ func (s *supervisor) drain(p *program) {
 	if p.process.started.Err() == nil {
 		return // It is still the starter.
 	}
+	s.lookIntoHome(p)
 	s.mu.Lock()
-	limit := fleet.Millis(fleet.DrainFor(p.status).Ms)
+	limit, stateful := fleet.Millis(fleet.DrainFor(p.status).Ms), p.isStateful()
 	s.mu.Unlock()
 	began := time.Now()
 	if p.member != nil {
@@ -67,7 +68,7 @@ func (s *supervisor) drain(p *program) {
 	signalling, cancel := withRunningTimeout(p.grace, limit)
 	defer cancel()
 	s.signalToStop(signalling, p)
-	if p.isStateful() {
+	if stateful {
 		p.cutOffClients(limit / 2)
 	}
 
@@ -85,6 +86,9 @@ func (s *supervisor) awaitExit(p *program) (limit time.Duration) {
 	for waited := time.Duration(0); ; {
 		unchanged, change := context.WithCancel(p.grace)
 		defer change()
+		if waited > 0 {
+			s.lookIntoHome(p)
+		}
 		var overdue bool
 		s.update(func() {
 			limit = fleet.Millis(fleet.DrainFor(p.status).Ms)
@@ -139,7 +143,7 @@ func (s *supervisor) signalToStop(ctx context.Context, p *program) {
 	note := func(othersWait bool) {
 		s.update(func() {
 			p.status.Signalled, p.status.OthersAwaitSignal = true, othersWait
-			if fleet.KeepsData(p.run) {
+			if fleet.HasData(p.status) {
 				s.save()
 			}
 		})
@@ -186,7 +190,7 @@ func (s *supervisor) boundDraining(newest *api.Run) {
 			continue
 		}
 		p.endPatience()
-		if !fleet.KeepsData(p.run) {
+		if !fleet.HasData(p.status) {
 			go func() {
 				ctx, cancel := withRunningTimeout(p.grace, hurriedExit)
 				defer cancel()
@@ -199,7 +203,7 @@ func (s *supervisor) boundDraining(newest *api.Run) {
 
 // roomToStart returns an error if too many programs with data have yet to exit. They cannot be killed to make room. The caller holds mu.
 func (s *supervisor) roomToStart(run *api.Run) error {
-	saving := slices.DeleteFunc(s.drainingPrograms(), func(p *program) bool { return !fleet.KeepsData(p.run) })
+	saving := slices.DeleteFunc(s.drainingPrograms(), func(p *program) bool { return !fleet.HasData(p.status) })
 	if most := fleet.MaxDraining(run); len(saving) > most {
 		return fmt.Errorf("was not started: %d earlier programs have yet to exit, and run.max_draining is %d", len(saving), most)
 	}

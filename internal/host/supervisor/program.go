@@ -19,7 +19,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/image"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/health"
 	"github.com/fleetwave/fleetwave/internal/host/proxy"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
@@ -125,7 +124,7 @@ func (s *supervisor) follow(p *program, awaitReady func(context.Context) error) 
 		s.drain(p)
 	case p.process.exited.Err() != nil:
 		s.fail(p, api.Program_FAULT_CRASHED, p.exitError())
-		if fleet.KeepsData(p.run) && !contain.IsEmpty(p.process.container) {
+		if !contain.IsEmpty(p.process.container) && s.lookIntoHome(p) {
 			p.endPatience() // Its other processes may have work to save, but no client puts off their signal.
 			p.hurryClients(shortPatience)
 			s.drain(p)

@@ -102,7 +102,7 @@ type rig struct {
 	run                 *api.Run
 	renewable           bool
 	candidate           bool
-	portsDir            string
+	portsDir, usersDir  string
 	portListens         map[string]string
 
 	client     *Client
@@ -236,10 +236,14 @@ func (r *rig) startBy(permitEnds time.Duration, command []string) uint64 {
 	}
 	run := proto.CloneOf(r.run)
 	run.Command = command
+	env := map[string]string{"FLEETWAVE_HOST": "h1"}
+	if r.usersDir != "" {
+		env["FLEETWAVE_SERVICE"] = "app"
+	}
 	return r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
 		Program: r.orders + 1, Release: &api.Release{Build: "b", Run: run}, ByNs: int64(permitEnds),
 		StartTimeoutMs: run.Health.StartTimeoutMs, Dir: r.build, Listen: r.address, PortListens: r.portListens, Renewable: r.renewable,
-		Env: map[string]string{"FLEETWAVE_HOST": "h1"}, Candidate: r.candidate, PortsDir: r.portsDir,
+		Env: env, Candidate: r.candidate, PortsDir: r.portsDir, UsersDir: r.usersDir,
 	}}})
 }
 

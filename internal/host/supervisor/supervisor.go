@@ -423,7 +423,7 @@ func (s *supervisor) takeOutOfService(p *program, phase api.Program_Phase) {
 		s.router.Clear()
 	}
 	p.status.Phase, p.status.Healthy = phase, false
-	if wasServing || fleet.KeepsData(p.run) {
+	if wasServing || fleet.HasData(p.status) {
 		s.save()
 	}
 }
@@ -500,7 +500,7 @@ func (s *supervisor) state() *api.SupervisorState {
 	s.noteAwake(now)
 	state := &api.SupervisorState{
 		Version: protocolVersion, FleetwaveVersion: Version, AtNs: int64(now), Traffic: s.meters.read(now), Exiting: s.exiting,
-		HasKilled: s.hasKilled(),
+		HasKilled: s.hasKilled(), WaitsForData: true,
 	}
 	for _, p := range s.programs {
 		status := proto.CloneOf(p.status)

@@ -29,6 +29,10 @@ func claimIDs(order *api.StartProgram) (uint32, error) {
 	return volume.ClaimIDs(order.GetUsersDir(), order.GetEnv()["FLEETWAVE_SERVICE"])
 }
 
+func homeOf(order *api.StartProgram, id uint32) string {
+	return cmp.Or(order.GetHomeDir(), volume.HomeIn(order.GetUsersDir(), id))
+}
+
 // runAsOwnUser gives the program its service's user, with a home folder. Runtimes such as Java and Node look their user
 // up, so the program is shown a list of users that has it.
 func (s *spec) runAsOwnUser(order *api.StartProgram, env map[string]string) error {
@@ -36,7 +40,7 @@ func (s *spec) runAsOwnUser(order *api.StartProgram, env map[string]string) erro
 	if err != nil {
 		return err
 	}
-	home := cmp.Or(order.GetHomeDir(), volume.HomeIn(order.GetUsersDir(), id))
+	home := homeOf(order, id)
 	// A start writes nothing that is already so, since the disk may have become read-only.
 	if info, err := os.Stat(home); err != nil || !info.IsDir() || ownerOf(info) != id {
 		if err := errors.Join(os.MkdirAll(home, 0o700), os.Chown(home, int(id), int(id))); err != nil {

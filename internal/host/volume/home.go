@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -112,23 +111,4 @@ func moveAcrossDisks(from, to string) {
 	if os.Rename(from, former) == nil {
 		_ = os.RemoveAll(former)
 	}
-}
-
-// caches are the folders of a home in which tools put what they can make again.
-var caches = []string{".cache", ".npm"}
-
-// hasKeptFiles reports whether a home has any file outside its caches.
-func hasKeptFiles(home string) (found bool) {
-	_ = fs.WalkDir(os.DirFS(home), ".", func(path string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-		case entry.IsDir() && slices.Contains(caches, path):
-			return fs.SkipDir
-		case entry.Type().IsRegular():
-			found = true
-			return fs.SkipAll
-		}
-		return nil
-	})
-	return found
 }

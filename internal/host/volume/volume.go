@@ -58,7 +58,7 @@ func (k *Keeper) Find(service string, run *api.Run, idle bool) (found Folders, e
 	firstID := k.keepIDs(service, run)
 	if firstID != 0 && fleet.HasOwnHome(run) {
 		found.Home = k.findHome(firstID, idle)
-		found.HomeInUse = hasKeptFiles(found.Home)
+		found.HomeInUse = HasKeptFiles(found.Home)
 	}
 	if run.GetData() == "" {
 		return found, nil

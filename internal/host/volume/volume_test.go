@@ -223,10 +223,10 @@ func TestCachesAndEmptyFoldersDoNotPutAHomeInUse(t *testing.T) {
 	home := t.TempDir()
 	writeOrders(t, home+"/.cache/pip")
 	do(t, os.MkdirAll(home+"/.local/share", 0o700))
-	if hasKeptFiles(home) {
+	if HasKeptFiles(home) {
 		t.Error("it is in use")
 	}
-	if writeOrders(t, home+"/.local/share"); !hasKeptFiles(home) {
+	if writeOrders(t, home+"/.local/share"); !HasKeptFiles(home) {
 		t.Error("it is not in use")
 	}
 }

@@ -1,0 +1,38 @@
+package reconcile
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+func TestAnEarlierSupervisorIsReplacedBeforeItStopsAProgramWithData(t *testing.T) {
+	for _, replaced := range []bool{true, false} {
+		w := newWorld(t)
+		w.play("holds A@; goal 1 stable=A@; disk slow; goal 2 deleted")
+		w.m.KeepsFolders = true
+		w.m.Saved(w.now, nil)
+		orders := func(after time.Duration) (stops, handsOver bool) {
+			w.supervisor.Done = w.m.orders
+			w.m.Supervisor(w.supervisor)
+			actions, _ := w.m.Step(w.now + after)
+			for a := range slices.Values(actions) {
+				_, asks := a.Order.GetOrder().(*api.SupervisorOrder_HandOver)
+				stops, handsOver = stops || a.Order.GetStop() != 0, handsOver || asks
+			}
+			return stops, handsOver
+		}
+		if stops, handsOver := orders(0); stops || !handsOver {
+			t.Fatalf("it stops the program: %v; it replaces the supervisor: %v", stops, handsOver)
+		}
+		later := time.Minute
+		if replaced {
+			w.supervisor.WaitsForData, later = true, 0
+		}
+		if stops, _ := orders(later); !stops {
+			t.Errorf("it does not stop the program after %v", later)
+		}
+	}
+}

@@ -1,0 +1,33 @@
+package volume
+
+import (
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+)
+
+// caches are the folders of a home in which tools put what they can make again.
+var caches = []string{".cache", ".npm", ".config/go/telemetry"}
+
+// HasKeptFiles reports whether a home has anything that a program could lose. Outside its caches every file counts, except for an empty
+// one that is hidden or in a hidden folder: tools leave those as marks and locks. The folder .local/share is meant for data.
+func HasKeptFiles(home string) (found bool) {
+	_ = fs.WalkDir(os.DirFS(home), ".", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+		case entry.IsDir() && slices.Contains(caches, path):
+			return fs.SkipDir
+		case entry.Type().IsRegular() && !isMark(path, entry):
+			found = true
+			return fs.SkipAll
+		}
+		return nil
+	})
+	return found
+}
+
+func isMark(path string, file fs.DirEntry) bool {
+	info, err := file.Info()
+	return err == nil && info.Size() == 0 && strings.HasPrefix(path, ".") && !strings.HasPrefix(path, ".local/share/")
+}
