@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/cookiejar"
 	"strings"
 )
 
@@ -17,14 +18,18 @@ const (
 	maxRedirects     = 10
 )
 
-// A Redirected is the error of a check that ended in a redirect. That says nothing of the program's health, since many frameworks
-// redirect before any handler runs.
+// A Redirected is the error of a check that ended in a redirect, or in a refusal by the page that one led to. That says nothing of the
+// program's health, since many frameworks redirect before any handler runs.
 type Redirected struct {
 	Path, Location string
 	Status         int
+	Followed       bool // Status is that of Location
 }
 
 func (r Redirected) Error() string {
+	if r.Followed {
+		return fmt.Sprintf("GET %.200s answered %d, after a redirect from %s: give the check a path that answers by itself", r.Location, r.Status, r.Path)
+	}
 	return fmt.Sprintf("GET %s answered %d, a redirect to %.200q that the check does not follow: give it a path that answers by itself, "+
 		"or set run.health.headers, as to {X-Forwarded-Proto: https}", r.Path, r.Status, r.Location)
 }
@@ -37,13 +42,14 @@ func HTTP(dial Dialer, address, path string, headers map[string]string) Check {
 		header.Set(name, value)
 	}
 	site := "http://" + cmp.Or(header.Get("Host"), address)
-	client := http.Client{Transport: dial, CheckRedirect: stayOnSite}
 	return func(ctx context.Context) error {
+		cookies, _ := cookiejar.New(nil) // A redirect may set one that its target needs.
+		client := http.Client{Transport: dial, CheckRedirect: stayOnSite, Jar: cookies}
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, site+path, nil)
 		if err != nil {
 			return err
 		}
-		request.Header = header
+		request.Header = header.Clone()
 		response, err := client.Do(request)
 		if err != nil {
 			return fmt.Errorf("GET %s: %w", path, errors.Unwrap(err)) // The rest has the address, which differs from host to host.
@@ -54,6 +60,8 @@ func HTTP(dial Dialer, address, path string, headers map[string]string) Check {
 			return nil
 		case status >= http.StatusMultipleChoices && status < http.StatusBadRequest:
 			return Redirected{Path: asked, Status: status, Location: response.Header.Get("Location")}
+		case status < http.StatusInternalServerError && response.Request.Response != nil:
+			return Redirected{Path: path, Status: status, Location: asked, Followed: true}
 		default:
 			return fmt.Errorf("GET %s answered %d", asked, status)
 		}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pires/go-proxyproto"
 
@@ -23,6 +24,8 @@ type Backend struct {
 
 	run     *api.Run
 	clients sync.WaitGroup // the connections and requests that are being passed to the program
+	// requests counts those that the http front is passing, without the streams.
+	requests atomic.Int64
 	// byAddress has the backend for each of the program's fronts, by the front's address. Their clients all count as this one's.
 	byAddress map[string]*Backend
 	// byName has those of its named ports again, for the clients of their former addresses.
@@ -80,6 +83,16 @@ func (b *Backend) Routed(address string) *Backend { return b.byAddress[address] 
 
 // AwaitClients returns once the backend has no clients. The router must have stopped sending it new ones.
 func (b *Backend) AwaitClients() { b.clients.Wait() }
+
+// HasRequests reports whether a request is known to be under way that will end by itself.
+func (b *Backend) HasRequests() bool {
+	for _, port := range b.byAddress {
+		if port.requests.Load() > 0 {
+			return true
+		}
+	}
+	return b.requests.Load() > 0
+}
 
 // CloseIdleConnections closes the connections that are kept for later requests.
 func (b *Backend) CloseIdleConnections() {

@@ -94,3 +94,31 @@ func TestBytesThatFollowAnUpgradeRequestReachTheProgram(t *testing.T) {
 		t.Errorf("the program got %q", echo)
 	}
 }
+
+func TestTheHTTPFrontResetsAClientThatCouldTakeACutAnswerForAWholeOne(t *testing.T) {
+	const upgrade = "Connection: Upgrade\r\nUpgrade: tcp\r\n\r\n"
+	for _, c := range []struct{ request, begin, end string }{
+		{"GET / HTTP/1.0\r\nHost: a\r\n\r\n", "HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n#\r\n", "0\r\n\r\n"},
+		{"GET / HTTP/1.1\r\nHost: a\r\n" + upgrade, "HTTP/1.1 101 Switching Protocols\r\n" + upgrade + "#", ""},
+	} {
+		for _, cut := range []bool{true, false} {
+			arrived := make(chan struct{})
+			client := clientsOf(t, api.Run_FRONT_HTTP, func(conn *net.TCPConn) {
+				_, _ = http.ReadRequest(bufio.NewReader(conn))
+				fmt.Fprint(conn, c.begin)
+				if <-arrived; cut {
+					_ = conn.SetLinger(0)
+				} else {
+					fmt.Fprint(conn, c.end)
+				}
+			})()
+			fmt.Fprint(client, c.request)
+			in := bufio.NewReader(client)
+			_, _ = in.ReadString('#')
+			close(arrived)
+			if _, err := io.ReadAll(in); (err != nil) != cut {
+				t.Errorf("%q, cut %v: the answer ended with %v", c.request, cut, err)
+			}
+		}
+	}
+}

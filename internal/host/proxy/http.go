@@ -110,6 +110,12 @@ func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
 	if (router.parting.Load() || router.closed.Load()) && r.ProtoMajor == 1 && r.Header.Get("Upgrade") == "" {
 		w.Header().Set("Connection", "close")
 	}
+	// In HTTP/1.0 an orderly close ends an answer, so until that is whole any close must be a reset.
+	client, _ := hungUp.Value(clientKey{}).(*net.TCPConn)
+	endsByClosing := client != nil && !r.ProtoAtLeast(1, 1)
+	if endsByClosing {
+		_ = client.SetLinger(0)
+	}
 	body := &requestBody{source: r.Body}
 	r.Body = body
 	addForwarding(r)
@@ -150,6 +156,9 @@ func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
 	} else if !taken {
 		refuse("no program is serving", http.StatusServiceUnavailable)
 	}
+	if endsByClosing {
+		_ = client.SetLinger(-1)
+	}
 	batchWrites() // The server writes a short response when this function returns.
 }
 
@@ -178,6 +187,9 @@ type exchange struct {
 	// The time until then is divided into that spent waiting for the client's body, and the rest.
 	waitedForClient, latency time.Duration
 
+	conn     *net.TCPConn // to the program, if a transport has made it
+	isStream bool         // the answer has begun, and may never end
+
 	rejected  bool // the transport would not send the request
 	malformed bool // there is no answer, and no program could have given one
 }
@@ -190,7 +202,8 @@ func (e *exchange) pass(r *http.Request) error {
 		e.client.Header().Set("Connection", "close")
 	}
 	e.client.Header()["Content-Type"] = nil // the program's answer is passed on as it is, with no guessed type
-	defer e.finish(r)                       // It is deferred because a response that breaks off ends in a panic.
+	b.requests.Add(1)
+	defer e.finish(r) // It is deferred because a response that breaks off ends in a panic.
 	switch {
 	case isPlainGet(r):
 		return e.passGet(r)
@@ -218,7 +231,10 @@ func (e *exchange) passToTransport(transport http.RoundTripper, r *http.Request)
 		})()
 	}
 	var connecting atomic.Bool
-	trace := &httptrace.ClientTrace{GetConn: func(string) { connecting.Store(true) }}
+	trace := &httptrace.ClientTrace{
+		GetConn: func(string) { connecting.Store(true) },
+		GotConn: func(got httptrace.GotConnInfo) { e.conn = bare(got.Conn) },
+	}
 	err := e.passThrough(transport, r.WithContext(httptrace.WithClientTrace(ctx, trace)))
 	e.rejected = !connecting.Load() && e.hungUp.Err() == nil
 	return err
@@ -231,6 +247,9 @@ func (e *exchange) answered(response *http.Response) {
 
 // finish counts the exchange, unless it failed and the client may be to blame.
 func (e *exchange) finish(r *http.Request) {
+	if !e.isStream {
+		e.backend.requests.Add(-1)
+	}
 	if e.answer == nil {
 		e.answered(nil)
 		e.malformed = e.isMalformed(r)
@@ -262,6 +281,12 @@ func (e *exchange) passThrough(transport http.RoundTripper, r *http.Request) (er
 		},
 		ModifyResponse: func(response *http.Response) error {
 			e.answered(response)
+			if e.isStream = isStream(response); e.isStream {
+				e.backend.requests.Add(-1)
+			}
+			if response.StatusCode == http.StatusSwitchingProtocols && e.conn != nil {
+				response.Body = upgraded(e.conn, response.Body)
+			}
 			if closeIfEarly(e.client, r, e.body) {
 				proxy.FlushInterval = -1 // The client may be waiting for this before it sends more.
 			}
@@ -280,6 +305,13 @@ func (e *exchange) passThrough(transport http.RoundTripper, r *http.Request) (er
 	defer cancel()
 	proxy.ServeHTTP(e.client, r.WithContext(ctx))
 	return err
+}
+
+// isStream reports whether an answer is of a kind that lasts for as long as its client stays.
+func isStream(answer *http.Response) bool {
+	kind := answer.Header.Get("Content-Type")
+	return answer.StatusCode == http.StatusSwitchingProtocols || strings.HasPrefix(kind, "text/event-stream") ||
+		strings.HasPrefix(kind, "application/grpc") || strings.HasPrefix(kind, "multipart/x-mixed-replace")
 }
 
 // addForwarding adds the client's address to X-Forwarded-For. The proxy is part of the host, so it keeps the other

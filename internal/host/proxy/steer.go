@@ -136,6 +136,8 @@ func (f *Front) Steer(socket int) error {
 	if steering == nil {
 		return errors.New("the front has not been prepared for steering")
 	}
+	// Its connections have the front's port and its options. Without this one, they would keep that from being opened for a minute after they end.
+	_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
 	err := steering.target.Put(onlySlot, uint64(socket))
 	if errors.Is(err, unix.EOPNOTSUPP) {
 		return fmt.Errorf("its socket is not plain TCP; turn Multipath TCP off: %w", err)

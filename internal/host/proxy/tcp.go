@@ -28,7 +28,7 @@ func (r *Router) passConnection(client *net.TCPConn) {
 		server := conn.(*net.TCPConn)
 		defer server.Close()
 		sent := make(chan struct{})
-		near, far := &side{TCPConn: client}, &side{TCPConn: server}
+		near, far := newSide(client), newSide(server)
 		go func() {
 			defer close(sent)
 			forward(far, near)
@@ -76,6 +76,19 @@ type side struct {
 	finished atomic.Bool // everything has been sent to it, and so has the end
 }
 
+// newSide makes every end of a connection a reset until finish is called, even if it is this process that ends.
+func newSide(conn *net.TCPConn) *side {
+	_ = conn.SetLinger(0)
+	return &side{TCPConn: conn}
+}
+
+// finish passes on an orderly end.
+func (s *side) finish() error {
+	s.finished.Store(true)
+	_ = s.SetLinger(-1)
+	return s.CloseWrite()
+}
+
 // forward copies one direction of a connection, with splice(2). An orderly end is passed on as one, and an error as a
 // reset, so that the receiver cannot mistake a broken stream for a whole one.
 func forward(to, from *side) {
@@ -85,11 +98,9 @@ func forward(to, from *side) {
 		_ = from.SetWriteDeadline(time.Now().Add(stallLimit))
 	case err != nil || from.wasReset():
 		to.flush()
-		_ = to.SetLinger(0)
 		to.Close()
 	default:
-		to.finished.Store(true)
-		_ = to.CloseWrite()
+		_ = to.finish()
 	}
 }
 

@@ -15,6 +15,10 @@ func (m *Machine) advance() {
 	m.passOnDrain()
 	m.stopUnwanted()
 	m.killOverdue()
+	// An earlier supervisor may have adopted the program, and would ignore the order.
+	if p := m.serving(); p.GetCandidate() && m.supervisor.WaitsForData && includes(m.good(), p.Release) {
+		m.order("accept "+name(p.Release)+": it has succeeded", &api.SupervisorOrder{Order: &api.SupervisorOrder_Accept{Accept: p.Id}})
+	}
 	if m.want == nil {
 		m.shutDown()
 		return

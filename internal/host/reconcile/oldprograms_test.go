@@ -36,3 +36,20 @@ func TestAnEarlierSupervisorIsReplacedBeforeItStopsAProgramWithData(t *testing.T
 		}
 	}
 }
+
+func TestTheSupervisorIsToldOfItsCandidatesSuccess(t *testing.T) {
+	w := newWorld(t)
+	w.play("holds A B; goal 1 stable=A; goal 2 stable=A candidate=B wave")
+	for _, succeeded := range []bool{false, true} {
+		if succeeded {
+			w.play("goal 3 stable=B")
+		}
+		w.program("B").Candidate, w.supervisor.WaitsForData = true, true
+		w.m.Supervisor(w.supervisor)
+		actions, _ := w.m.Step(w.now)
+		if told := slices.ContainsFunc(actions, func(a Action) bool { return a.Order.GetAccept() != 0 }); told != succeeded {
+			t.Errorf("succeeded: %v; told: %v", succeeded, told)
+		}
+		w.program("B").Candidate = false
+	}
+}

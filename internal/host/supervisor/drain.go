@@ -37,8 +37,8 @@ const (
 	shutdownPatience = 5 * time.Minute
 )
 
-// patienceInAPause is how long clients may put off the signal while nothing else serves. The http front waits only for requests that are
-// under way, so those get longer. A stream can take twice this, which still leaves a rollback most of its ten minutes.
+// patienceInAPause is how long clients may put off the signal while nothing else serves. The http front waits for no idle client, so
+// its streams get longer. They can take twice this, which still leaves a rollback most of its ten minutes. Its requests are not hurried.
 func (p *program) patienceInAPause() time.Duration {
 	if p.run.GetFront() == api.Run_FRONT_HTTP {
 		return 2 * time.Minute
@@ -56,6 +56,7 @@ func (s *supervisor) drain(p *program) {
 	s.lookIntoHome(p)
 	s.mu.Lock()
 	limit, stateful := fleet.Millis(fleet.DrainFor(p.status).Ms), p.isStateful()
+	sound := p.status.Fault == api.Program_FAULT_UNSPECIFIED
 	s.mu.Unlock()
 	began := time.Now()
 	if p.member != nil {
@@ -63,6 +64,9 @@ func (s *supervisor) drain(p *program) {
 	}
 	if p.backend != nil {
 		p.awaitClients(p.patience, limit/2-min(time.Since(began), limit/4), p.wantsSteering())
+		if sound { // One that has failed may never answer.
+			p.awaitRequests(limit/2 - time.Since(began))
+		}
 		p.backend.CloseIdleConnections()
 	}
 	signalling, cancel := withRunningTimeout(p.grace, limit)
@@ -181,30 +185,36 @@ func (s *supervisor) drainingPrograms() []*program {
 	return slices.DeleteFunc(slices.Clone(s.programs), func(p *program) bool { return !p.draining() })
 }
 
-// boundDraining cuts short the drains of the oldest programs, if there are more than the settings allow. They are signalled at once,
-// and those without data are killed soon after. The caller holds mu.
+// boundDraining hurries the oldest programs, if more are draining than the settings allow. Only requests then put off their signal. One
+// without data is killed soon after, but only if the file states the bound, or the program has failed. The caller holds mu.
 func (s *supervisor) boundDraining(newest *api.Run) {
 	draining, most := s.drainingPrograms(), fleet.MaxDraining(newest)
 	for _, p := range draining[:max(len(draining)-most, 0)] {
-		if p.patience.Err() != nil {
+		p.endPatience()
+		expendable := newest.GetMaxDraining() != 0 || p.status.Fault != api.Program_FAULT_UNSPECIFIED
+		if !expendable || p.doomed || fleet.HasData(p.status) {
 			continue
 		}
-		p.endPatience()
-		if !fleet.HasData(p.status) {
-			go func() {
-				ctx, cancel := withRunningTimeout(p.grace, hurriedExit)
-				defer cancel()
-				<-ctx.Done()
-				p.endGrace(fmt.Errorf("later programs were draining, and run.max_draining is %d", most))
-			}()
-		}
+		p.doomed = true
+		p.endRequestTime()
+		go func() {
+			ctx, cancel := withRunningTimeout(p.grace, hurriedExit)
+			defer cancel()
+			<-ctx.Done()
+			p.endGrace(fmt.Errorf("later programs were draining, and run.max_draining is %d", most))
+		}()
 	}
 }
 
-// roomToStart returns an error if too many programs with data have yet to exit. They cannot be killed to make room. The caller holds mu.
-func (s *supervisor) roomToStart(run *api.Run) error {
-	saving := slices.DeleteFunc(s.drainingPrograms(), func(p *program) bool { return !fleet.HasData(p.status) })
-	if most := fleet.MaxDraining(run); len(saving) > most {
+// roomToStart returns an error if too many programs have yet to exit that cannot be killed to make room. Those without data hold up only a
+// candidate, and so never a rollback. The caller holds mu.
+func (s *supervisor) roomToStart(next *program) error {
+	staying := slices.DeleteFunc(s.drainingPrograms(), func(p *program) bool { return p.doomed })
+	if next.status.Candidate && next.run.GetMaxDraining() == 0 && len(staying) > fleet.MostDraining {
+		return fmt.Errorf("was not started: %d earlier programs have yet to exit; state run.max_draining to have the oldest killed", len(staying))
+	}
+	saving := slices.DeleteFunc(staying, func(p *program) bool { return !fleet.HasData(p.status) })
+	if most := fleet.MaxDraining(next.run); len(saving) > most {
 		return fmt.Errorf("was not started: %d earlier programs have yet to exit, and run.max_draining is %d", len(saving), most)
 	}
 	return nil

@@ -41,25 +41,55 @@ func retime(build, lastLink string) {
 		return
 	}
 	if lastStart, err := os.Lstat(lastLink); err == nil {
-		now := clock.Wall()
-		_ = fs.WalkDir(os.DirFS(build), ".", func(name string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.Type().IsRegular() && seemsUnmodified(filepath.Join(build, name), filepath.Join(last, name), lastStart) {
-				_ = os.Chtimes(filepath.Join(build, name), time.Time{}, now)
-			}
-			return nil
-		})
+		retiming{build: build, last: last, lastStart: lastStart, now: clock.Wall()}.walk(".", maxLinkDepth)
 	}
 	_ = os.Remove(lastLink)
 	_ = os.Symlink(build, lastLink)
 }
 
+// maxLinkDepth bounds the links that are followed on the way to one file, since they may form a loop.
+const maxLinkDepth = 2
+
+// A retiming compares a build with the last one, path by path.
+type retiming struct {
+	build, last string
+	lastStart   fs.FileInfo
+	now         time.Time
+}
+
+// walk follows the links that lead elsewhere in the build than they did in the last one, as a file server would.
+func (r retiming) walk(root string, depth int) {
+	_ = fs.WalkDir(os.DirFS(r.build), root, func(name string, entry fs.DirEntry, err error) error {
+		switch path := filepath.Join(r.build, name); {
+		case err != nil:
+		case entry.Type().IsRegular() && seemsUnmodified(path, filepath.Join(r.last, name), r.lastStart):
+			_ = os.Chtimes(path, time.Time{}, r.now)
+		case entry.Type() == fs.ModeSymlink && depth > 0:
+			if target := resolveIn(r.build, name); target != "" && target != resolveIn(r.last, name) {
+				r.walk(name, depth-1)
+			}
+		}
+		return nil
+	})
+}
+
+// resolveIn returns the name in a build that another leads to, or "" if there is none.
+func resolveIn(build, name string) string {
+	root, _ := filepath.EvalSymlinks(build)
+	target, err := filepath.EvalSymlinks(filepath.Join(build, name))
+	if within, _ := filepath.Rel(root, target); err == nil && filepath.IsLocal(within) {
+		return within
+	}
+	return ""
+}
+
 // seemsUnmodified reports whether a file is no newer than one that it replaces. If that is gone, it was no newer than its build's start.
 func seemsUnmodified(path, replaced string, lastStart fs.FileInfo) bool {
-	file, err := os.Lstat(path)
+	file, err := os.Stat(path)
 	if err != nil {
 		return false
 	}
-	old, err := os.Lstat(replaced)
+	old, err := os.Stat(replaced)
 	if err != nil {
 		old = lastStart
 	}

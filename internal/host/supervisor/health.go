@@ -224,7 +224,7 @@ func (s *supervisor) check(ctx context.Context, p *program) (skipped error) {
 				return fmt.Errorf("it has used up the host's threads (%s): %w", limit, failure)
 			}
 			skipped = notMade{failure}
-		} else if errors.As(err, new(health.Redirected)) && !p.order.GetCandidate() {
+		} else if errors.As(err, new(health.Redirected)) && !s.isCandidate(p) {
 			skipped = notMade{fmt.Errorf("%w: %w", errOnlyRedirects, failure)}
 		} else if slices.ContainsFunc(hostLacks, func(lack error) bool { return errors.Is(err, lack) }) {
 			skipped = notMade{failure}
@@ -238,6 +238,12 @@ func (s *supervisor) check(ctx context.Context, p *program) (skipped error) {
 	defer s.mu.Unlock()
 	p.checkTook = min(s.now()-began, fleet.Millis(p.run.GetHealth().GetTimeoutMs()))
 	return skipped
+}
+
+func (s *supervisor) isCandidate(p *program) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return p.status.Candidate
 }
 
 func (s *supervisor) runHealthCommand(ctx context.Context, p *program, args []string) error {

@@ -25,6 +25,14 @@ func (p *program) awaitClients(ctx context.Context, limit time.Duration, direct 
 	p.process.awaitGone(ctx)
 }
 
+// awaitRequests returns when no request is known to be under way, or the limit is up.
+func (p *program) awaitRequests(limit time.Duration) {
+	ctx, cancel := withRunningTimeout(p.requestTime, max(limit, 0))
+	defer cancel()
+	for p.backend.HasRequests() && p.process.exited.Err() == nil && wait.Sleep(ctx, emptyPoll) {
+	}
+}
+
 // cutOffClients waits for the connections to the program's ports to end, by whichever front they came, and resets those that outlast the limit.
 // An orderly close could pass for the end of a whole answer.
 func (p *program) cutOffClients(limit time.Duration) {

@@ -1,8 +1,10 @@
 package supervisor
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -208,4 +210,54 @@ func TestTheStopSignalCanGoToTheMainProcessFirst(t *testing.T) {
 			r.Errorf("the log has:\n%s", r.log())
 		}
 	})
+}
+
+// beginUpload returns once the program is reading a request. The function ends that, and returns the last of the answer.
+func (r *rig) beginUpload() (finish func() string) {
+	client := mustDial(r)
+	r.Cleanup(func() { client.Close() })
+	in := bufio.NewReader(client)
+	fmt.Fprint(client, "POST / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n")
+	if _, err := http.ReadResponse(in, nil); err != nil {
+		r.Fatal(err)
+	}
+	return func() string {
+		defer client.Close()
+		_ = client.SetDeadline(time.Now().Add(supervisortest.Patience))
+		fmt.Fprint(client, "!")
+		answer, _ := in.ReadString('!')
+		return answer[strings.LastIndex(answer, "\n")+1:]
+	}
+}
+
+func TestLaterSwitchesCutNoRequestUnlessTheFileStatesABound(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.run.DrainMs = time.Hour.Milliseconds()
+	var uploads []func() string
+	for i := range 5 {
+		r.serve(supervisortest.Command(fmt.Sprint("v", i), supervisortest.DiesOnSIGTERM))
+		uploads = append(uploads, r.beginUpload())
+	}
+	time.Sleep(hurriedExit + time.Second) // This is how long the requests take.
+	for i, finish := range uploads {
+		if answer := finish(); answer != fmt.Sprint("v", i, "!") {
+			t.Errorf("request %d got %q", i, answer)
+		}
+	}
+}
+
+func TestAStreamDoesNotPutOffTheSignalOfAProgramThatIsHurried(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.run.DrainMs = time.Hour.Milliseconds()
+	var programs []*api.Program
+	for i := range 5 {
+		programs = append(programs, r.serve(supervisortest.Command(fmt.Sprint("v", i))))
+		client := mustDial(r)
+		defer client.Close()
+		fmt.Fprint(client, "GET /upgrade HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: echo\r\n\r\n")
+		if _, err := http.ReadResponse(bufio.NewReader(client), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.await(programs[0].Id, forgotten)
 }

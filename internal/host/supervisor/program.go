@@ -40,6 +40,8 @@ type program struct {
 	endGrace       context.CancelCauseFunc
 	patience       context.Context // ends if its clients are no longer to be waited for
 	endPatience    context.CancelFunc
+	requestTime    context.Context // ends if not even the requests that are under way are
+	endRequestTime context.CancelFunc
 	lastClients    context.Context // ends if those that stay after its signal are not either
 	endLastClients context.CancelFunc
 	permits        chan time.Duration // the end of a further permit, for a starter that waits for one
@@ -64,6 +66,7 @@ type program struct {
 	passedAt           time.Duration
 	checkTook          time.Duration // how long the last check that did not fail took
 	healthySince       time.Duration
+	doomed             bool // it is soon to be killed, to make room
 	outlivesSupervisor bool // it is in the record, and free of its tether
 	skipped            bool // since the last pass a check could not be made
 }
@@ -77,11 +80,13 @@ func newProgram(order *api.StartProgram, now time.Duration) *program {
 		namedFronts: map[string]*proxy.Front{},
 		status: &api.Program{
 			Id: order.GetProgram(), Release: order.GetRelease(), Phase: api.Program_PHASE_STARTING, StartedNs: int64(now), Preparing: true,
+			Candidate: order.GetCandidate(),
 		},
 	}
 	p.wanted, p.retire = context.WithCancel(context.Background())
 	p.grace, p.endGrace = context.WithCancelCause(context.Background())
 	p.patience, p.endPatience = context.WithCancel(p.grace)
+	p.requestTime, p.endRequestTime = context.WithCancel(p.grace)
 	p.lastClients, p.endLastClients = context.WithCancel(p.grace)
 	return p
 }

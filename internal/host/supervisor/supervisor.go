@@ -115,6 +115,11 @@ func (s *supervisor) execute(order *api.SupervisorOrder) {
 		if p := s.find(o.SetDrain.GetProgram()); p != nil {
 			s.setDrain(p, o.SetDrain.Drain)
 		}
+	case *api.SupervisorOrder_Accept:
+		if p := s.find(o.Accept); p != nil {
+			p.status.Candidate = false
+			s.save()
+		}
 	case *api.SupervisorOrder_HandOver:
 		go s.handOver(s.agent, o.HandOver)
 	case *api.SupervisorOrder_Exit:
@@ -156,7 +161,7 @@ func (s *supervisor) begin(p *program, err error) {
 	}
 	if s.exiting {
 		err = errors.New("was not started: the supervisor is shutting down")
-	} else if err = cmp.Or(err, s.roomToStart(p.run)); err == nil {
+	} else if err = cmp.Or(err, s.roomToStart(p)); err == nil {
 		err = s.openFronts(p)
 		s.save()
 	}
@@ -463,6 +468,7 @@ func (s *supervisor) shutDown() {
 			p.hurryClients(shortPatience)
 		} else {
 			p.hurryClients(shutdownPatience)
+			context.AfterFunc(p.patience, p.endRequestTime)
 		}
 	}
 	s.router.End()

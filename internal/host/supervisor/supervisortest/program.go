@@ -152,18 +152,21 @@ func notify(message string) error {
 }
 
 func routes(name string, startsSick bool) *http.ServeMux {
-	var sick atomic.Bool
+	var sick, moved atomic.Bool
 	sick.Store(startsSick)
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		fmt.Fprint(w, name, string(body))
 	})
-	mux.HandleFunc("/health", func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("/health", func(w http.ResponseWriter, r *http.Request) {
 		if sick.Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
+		} else if moved.Load() {
+			http.Redirect(w, r, "https://shop.test/", http.StatusMovedPermanently)
 		}
 	})
+	mux.HandleFunc("/move", func(http.ResponseWriter, *http.Request) { moved.Store(true) })
 	mux.Handle("/elsewhere", http.RedirectHandler("https://shop.test/", http.StatusMovedPermanently))
 	mux.HandleFunc("/client", func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, name, " ", r.RemoteAddr) })
 	mux.HandleFunc("/sicken", func(http.ResponseWriter, *http.Request) { sick.Store(true) })
