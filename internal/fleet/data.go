@@ -18,7 +18,7 @@ import (
 const DefaultDrain = 30 * time.Second
 
 // The default of run.max_draining, and the most that it may be.
-const defaultMaxDraining, MostDraining = 3, 15
+const defaultMaxDraining, mostDraining = 3, 15
 
 // MaxDraining returns how many old programs may be draining on a host at once. The default is not filled in, since it is newer than some releases.
 func MaxDraining(run *api.Run) int { return int(cmp.Or(run.GetMaxDraining(), defaultMaxDraining)) }

@@ -184,7 +184,7 @@ func CheckService(s *api.Service) error {
 	need(api.Run_Replace_name[int32(run.GetReplace())] != "", "run.replace must be start-first or stop-first")
 	need(!SharesDataUnasked(s, run), "run.replace is missing, and a program with run.data or a :rw mount needs it: "+
 		"write stop-first or, if the old and the new program can use those files at once, start-first")
-	need(run.GetMaxDraining() <= MostDraining, "run.max_draining may be %d at most", MostDraining)
+	need(run.GetMaxDraining() <= mostDraining, "run.max_draining may be %d at most", mostDraining)
 	need(run.GetProxyProtocol() <= 2, "run.proxy_protocol must be v1 or v2")
 	need(run.GetProxyProtocol() == 0 || run.GetFront() == api.Run_FRONT_TCP,
 		"run.proxy_protocol works only with the tcp front: set run.front to tcp")

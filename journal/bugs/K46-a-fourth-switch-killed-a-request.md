@@ -6,8 +6,8 @@
 
 **Cause.** The default bound of three draining programs overrode the stated drain.
 
-**Fix.** Beyond the bound, a program is signalled as soon as its requests have been answered, and then has its whole drain. Only a stated `max_draining`, or the program's own failure, still has it killed. Making ships wait for room was rejected, since one idle stream would hold them for a whole drain. A candidate is refused only when more than 15 have yet to exit.
+**Fix.** Beyond the bound, a program is signalled as soon as its requests have been answered. Behind `http` it is killed 5 s after the last, as only streams are left. Other fronts cannot tell, so there it has its whole drain, and further candidates wait. A stated `max_draining`, or the program's own failure, has it killed as before. A first version let up to 16 pile up, which would have given up the promised bound.
 
-**Cost.** Programs that ignore their signal can pile up to 16, and not 3.
+**Cost.** With a long drain, a rollout can wait for room. A rollback never does.
 
 **Test.** `TestLaterSwitchesCutNoRequestUnlessTheFileStatesABound` in internal/host/supervisor.

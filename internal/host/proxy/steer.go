@@ -63,7 +63,7 @@ func attachLookup(instructions asm.Instructions) (link.Link, error) {
 		return nil, err
 	}
 	defer program.Close()
-	namespace, err := os.Open("/proc/self/ns/net")
+	namespace, err := os.Open("/proc/thread-self/ns/net")
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,6 +39,7 @@ func TestASteeredConnectionThatHasEndedLeavesTheAddressFree(t *testing.T) {
 
 	client, err := net.Dial("tcp", front.Addr.String())
 	check(err)
+	check(program.(*net.TCPListener).SetDeadline(time.Now().Add(time.Minute)))
 	accepted, err := program.Accept()
 	check(err)
 	accepted.Close()

@@ -185,19 +185,26 @@ func (s *supervisor) drainingPrograms() []*program {
 	return slices.DeleteFunc(slices.Clone(s.programs), func(p *program) bool { return !p.draining() })
 }
 
-// boundDraining hurries the oldest programs, if more are draining than the settings allow. Only requests then put off their signal. One
-// without data is killed soon after, but only if the file states the bound, or the program has failed. The caller holds mu.
+// boundDraining hurries the oldest programs, if more are draining than the settings allow: only requests put off their signal. One without
+// data is killed soon after, if its front shows that it has only streams left. Work is cut short only if the file states the bound, or the
+// program has failed. The caller holds mu.
 func (s *supervisor) boundDraining(newest *api.Run) {
 	draining, most := s.drainingPrograms(), fleet.MaxDraining(newest)
 	for _, p := range draining[:max(len(draining)-most, 0)] {
 		p.endPatience()
 		expendable := newest.GetMaxDraining() != 0 || p.status.Fault != api.Program_FAULT_UNSPECIFIED
-		if !expendable || p.doomed || fleet.HasData(p.status) {
+		if expendable {
+			p.endRequestTime()
+		}
+		showsRequests := p.run.GetFront() == api.Run_FRONT_HTTP && p.status.ReadyNs != 0 && p.backend != nil
+		if p.doomed || fleet.HasData(p.status) || !expendable && !showsRequests {
 			continue
 		}
 		p.doomed = true
-		p.endRequestTime()
 		go func() {
+			if showsRequests {
+				p.awaitRequests(2 * p.drainLimit())
+			}
 			ctx, cancel := withRunningTimeout(p.grace, hurriedExit)
 			defer cancel()
 			<-ctx.Done()
@@ -209,13 +216,12 @@ func (s *supervisor) boundDraining(newest *api.Run) {
 // roomToStart returns an error if too many programs have yet to exit that cannot be killed to make room. Those without data hold up only a
 // candidate, and so never a rollback. The caller holds mu.
 func (s *supervisor) roomToStart(next *program) error {
-	staying := slices.DeleteFunc(s.drainingPrograms(), func(p *program) bool { return p.doomed })
-	if next.status.Candidate && next.run.GetMaxDraining() == 0 && len(staying) > fleet.MostDraining {
-		return fmt.Errorf("was not started: %d earlier programs have yet to exit; state run.max_draining to have the oldest killed", len(staying))
-	}
-	saving := slices.DeleteFunc(staying, func(p *program) bool { return !fleet.HasData(p.status) })
-	if most := fleet.MaxDraining(next.run); len(saving) > most {
-		return fmt.Errorf("was not started: %d earlier programs have yet to exit, and run.max_draining is %d", len(saving), most)
+	staying := slices.DeleteFunc(s.drainingPrograms(), func(p *program) bool {
+		goesSoon := p.doomed && (p.requestTime.Err() != nil || !p.backend.HasRequests())
+		return !fleet.HasData(p.status) && (goesSoon || !next.status.Candidate || next.run.GetMaxDraining() != 0)
+	})
+	if most := fleet.MaxDraining(next.run); len(staying) > most {
+		return fmt.Errorf("was not started: %d earlier programs have yet to exit, and run.max_draining is %d", len(staying), most)
 	}
 	return nil
 }

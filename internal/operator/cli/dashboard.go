@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/internal/operator/web"
+	"github.com/fleetwave/fleetwave/internal/support/logpipe"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
@@ -60,7 +61,7 @@ func (a *app) sharedDashboardCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		config.Log = slog.New(slog.NewTextHandler(a.stderr, nil))
+		config.Log = slog.New(slog.NewTextHandler(logpipe.New(a.stderr), nil))
 		config.Log.Info("serving the dashboard", "listen", listener.Addr(), "url", config.URL, "redirect_uri", config.URL.String()+"/callback")
 		return web.Serve(ctx, listener, config)
 	})
