@@ -4075,6 +4075,8 @@ type Goal struct {
 	StopFirstThrough uint64 `protobuf:"varint,640,opt,name=stop_first_through,json=stopFirstThrough,proto3" json:"stop_first_through,omitempty"`
 	// The service's file does not state start-first. So a host stops a program first if its successor would write to the same files.
 	ForbidsSharing bool `protobuf:"varint,757,opt,name=forbids_sharing,json=forbidsSharing,proto3" json:"forbids_sharing,omitempty"`
+	// The run.drain that the service's file states, or zero. It ends the wait for a program whose host no rollout reaches.
+	StatedDrainMs int64 `protobuf:"varint,758,opt,name=stated_drain_ms,json=statedDrainMs,proto3" json:"stated_drain_ms,omitempty"`
 	// Hosts only keep these two for the controllers, which read them after a restore. They have digests of the builds that were barred last,
 	// and of the rollouts that succeeded last, end to end.
 	RecentBars      []byte `protobuf:"bytes,5800,opt,name=recent_bars,json=recentBars,proto3" json:"recent_bars,omitempty"`
@@ -4246,6 +4248,13 @@ func (x *Goal) GetForbidsSharing() bool {
 		return x.ForbidsSharing
 	}
 	return false
+}
+
+func (x *Goal) GetStatedDrainMs() int64 {
+	if x != nil {
+		return x.StatedDrainMs
+	}
+	return 0
 }
 
 func (x *Goal) GetRecentBars() []byte {
@@ -7215,7 +7224,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
 	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
 	"\tfor_group\x18d \x01(\bR\bforGroup\x12\x16\n" +
-	"\x06stored\x18e \x01(\bR\x06stored\"\xc5\a\n" +
+	"\x06stored\x18e \x01(\bR\x06stored\"\xee\a\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -7237,7 +7246,8 @@ const file_fleet_proto_rawDesc = "" +
 	"older_good\x18\x0e \x03(\tR\tolderGood\x12\x1d\n" +
 	"\tdismissal\x18\xd8\x04 \x01(\bR\tdismissal\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12(\n" +
-	"\x0fforbids_sharing\x18\xf5\x05 \x01(\bR\x0eforbidsSharing\x12 \n" +
+	"\x0fforbids_sharing\x18\xf5\x05 \x01(\bR\x0eforbidsSharing\x12'\n" +
+	"\x0fstated_drain_ms\x18\xf6\x05 \x01(\x03R\rstatedDrainMs\x12 \n" +
 	"\vrecent_bars\x18\xa8- \x01(\fR\n" +
 	"recentBars\x12*\n" +
 	"\x10recent_successes\x18\xa9- \x01(\fR\x0frecentSuccesses\x1aA\n" +
