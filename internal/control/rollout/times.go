@@ -19,6 +19,8 @@ func (s statusReader) Times(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	r := runningCarrier(svc, c)
 	if c.ShippedIn != "" {
 		_, r, _ = s.state.FindRollout(c.ShippedIn)
+	} else if r == nil {
+		r = lastCarrier(svc, c)
 	}
 	until := cmp.Or(c.Shipped, svc.CommitByID(c.RevertedBy).GetSeen(), now)
 	// The phases are counted from the last to the first. What happened before the commit was seen does not count: a revert's tree
@@ -27,6 +29,9 @@ func (s statusReader) Times(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	spend := func(phase *int64, ms int64) {
 		ms = min(ms, times.QueueMs)
 		*phase, times.QueueMs = *phase+ms, times.QueueMs-ms
+	}
+	if ended := r.GetEnding().GetEnded(); ended != nil && ended.FleetMs < until.FleetMs {
+		until = ended
 	}
 	// A wave is starting from when it opens until enough hosts are healthy, and then baking until the next wave opens.
 	// The time before the first wave is the transfer.
@@ -46,4 +51,17 @@ func (s statusReader) Times(now *api.Stamp, svc *state.Service, c *api.Commit) *
 		spend(&times.BuildMs, built.BuildTookMs)
 	}
 	return times
+}
+
+// lastCarrier returns the newest rollout of the first stage that had a commit, or nil.
+func lastCarrier(svc *state.Service, c *api.Commit) *api.Rollout {
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if r.Accepted.GetFleetMs() < c.Seen.GetFleetMs() {
+			break
+		}
+		if r.StageIndex == 0 && r.ToSeq >= c.Seq && svc.ContentsOf(r.Release).Has(c) {
+			return r
+		}
+	}
+	return nil
 }

@@ -40,6 +40,8 @@ type Board struct {
 	heardAt  time.Duration // the leader's last message, or 0; on the boot clock, which runs while this process is frozen
 	ahead    time.Duration // a lower bound on the fleet's clock minus the boot clock
 	changed  wait.Signal   // fired when any service changes
+	// newLeader means that ahead is from an earlier leader, and that the next status replaces it.
+	newLeader bool
 }
 
 type entry struct {
@@ -62,13 +64,7 @@ func (b *Board) Heard() {
 }
 
 // Put records the statuses that have changed, and removes those marked deleted. They must not be modified afterwards.
-func (b *Board) Put(statuses []*api.ServiceStatus) { b.update(statuses, false) }
-
-// Reset is Put for a new leader's first message, whose clock may be behind the previous leader's. Services that the
-// message leaves out are kept, because a new leader sends each status only once it is durable.
-func (b *Board) Reset(statuses []*api.ServiceStatus) { b.update(statuses, true) }
-
-func (b *Board) update(statuses []*api.ServiceStatus, newLeader bool) {
+func (b *Board) Put(statuses []*api.ServiceStatus) {
 	if len(statuses) == 0 {
 		return
 	}
@@ -79,8 +75,8 @@ func (b *Board) update(statuses []*api.ServiceStatus, newLeader bool) {
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if newLeader {
-		b.ahead = -clock.Boot()
+	if b.newLeader {
+		b.ahead, b.newLeader = -clock.Boot(), false
 	}
 	for _, e := range entries {
 		b.ahead = max(b.ahead, fleet.Millis(e.full.At.GetFleetMs())-clock.Boot())
@@ -91,6 +87,15 @@ func (b *Board) update(statuses []*api.ServiceStatus, newLeader bool) {
 	}
 	b.names = slices.Sorted(maps.Keys(b.services))
 	b.changed.Fire()
+}
+
+// Reset is Put for a new leader's first message, whose clock may be behind the previous leader's. Services that the
+// message leaves out are kept, because a new leader sends each status only once it is durable. It may leave out all.
+func (b *Board) Reset(statuses []*api.ServiceStatus) {
+	b.mu.Lock()
+	b.newLeader = true
+	b.mu.Unlock()
+	b.Put(statuses)
 }
 
 func (b *Board) remove(service string) {

@@ -36,7 +36,9 @@ function render() {
     document.body.classList.toggle('stale', stale);
     show($('liveness'), stale ? 'Stale' : state.services ? 'Live' : 'Connecting');
     $('stale').hidden = !stale;
-    show($('stale'), stale && whyStale(began));
+    show($('stale'), staleWarning());
+    // A panel covers that warning, and so has its own.
+    for (const warning of document.querySelectorAll('.outdated')) show(warning, staleWarning());
     show($('services'), serviceList(state.services ?? [], state.problems, state.service));
     show($('main'), page(stale ? state.currentAt : began));
     drawMap();
@@ -44,6 +46,8 @@ function render() {
     performance.measure('render', {start: began});
   });
 }
+
+const staleWarning = () => isStale() && whyStale(performance.now());
 
 function whyStale(moment) {
   const age = duration(moment - state.currentAt);
@@ -74,6 +78,7 @@ function page(moment) {
 
 function navigate() {
   const {service = '', rollout = ''} = here(), otherService = service !== state.service;
+  $('confirm').close(); // Its order was about the page that has been left.
   if (otherService || rollout !== state.rollout) {
     Object.assign(state, {service, rollout, detail: noDetail});
     detailRead.about = '';
@@ -97,6 +102,7 @@ function watchWhileVisible() {
 
 function seeAll({services, ageMs}) {
   state.services = services;
+  if (!services.some(s => s.service === state.service)) state.status = null; // It has been deleted, so no more will come.
   if (!state.status) state.currentAt = performance.now() - ageMs;
   render();
 }
@@ -164,7 +170,7 @@ async function readShipped() {
 let panel = null;
 async function showPanel() {
   const dialog = $('found'), mine = panel = panelAt(here(), () => state.services ?? []);
-  const present = body => show(dialog, h('button.close', {'data-action': 'close'}, 'Close'), body);
+  const present = body => show(dialog, h('button.close', {'data-action': 'close'}, 'Close'), h('p.outdated', staleWarning()), body);
   if (!mine) return dialog.close();
   dialog.replaceChildren();
   present(h('p.quiet', 'Looking…'));

@@ -19,6 +19,8 @@ function furthestStage(c, stages) {
   return furthest !== stages.at(-1) && furthest?.name;
 }
 
+const carries = (rollout, c) => rollout && +c.seq <= +rollout.toSeq && !rollout.release.without.includes(c.id);
+
 function commitState(c, rollout, barred, stage, suspect) {
   if (c.revertedBy) return ['bad', c.culpritBecause ? 'Culprit, reverted' : 'Reverted'];
   if (c.culpritBecause && c.shipped && !stage) return ['good', 'Shipped with its fix'];
@@ -30,7 +32,7 @@ function commitState(c, rollout, barred, stage, suspect) {
   if (c.shipped) return stage ? ['busy', `As far as ${stage}`] : ['good', 'Shipped'];
   if (barred && !c.canary) return ['bad', 'Barred'];
   if (c.failedOn.length) return ['bad', 'Build failed'];
-  if (rollout && +c.seq <= +rollout.toSeq) return rollout.ending ? ['warn', 'Held'] : ['busy', 'Rolling out'];
+  if (carries(rollout, c)) return rollout.ending ? ['warn', 'Held'] : ['busy', 'Rolling out'];
   if (c.canary?.result === 'RESULT_FAILED') return ['warn', 'Failed on canaries'];
   if (c.canary && !c.canary.ended) return ['busy', 'On canaries'];
   return ['idle', c.build ? 'Built, queued' : 'Queued'];
@@ -49,7 +51,7 @@ function steps(c, times, shown, ageMs, now) {
   const spent = {build: +times.buildMs, queue: +times.queueMs, rollout: +times.transferMs + +times.startMs + +times.bakeMs};
   let open = null;
   if (!c.shipped && !c.revertedBy) {
-    open = spent.rollout > 0 && !shown?.ending ? 'rollout' : spent.build > 0 && !c.built ? 'build' : 'queue';
+    open = spent.rollout > 0 && carries(shown, c) && !shown.ending ? 'rollout' : spent.build > 0 && !c.built ? 'build' : 'queue';
     spent[open] += ageMs;
   }
   const cell = (ms, underWay) => underWay ? h('b.open', duration(ms)) : ms > 0 && duration(ms);
@@ -62,7 +64,8 @@ function steps(c, times, shown, ageMs, now) {
 
 export function commitsCard(status, rollout, {commits, times, barred, ageMs}, now) {
   if (!commits.length) return null;
-  const carried = rollout ? Math.max(0, rollout.toSeq - rollout.fromSeq) : 0;
+  const leftOut = release => release?.without.length ?? 0;
+  const carried = rollout?.toSeq > 0 ? Math.max(0, rollout.toSeq - rollout.fromSeq - leftOut(rollout.release) + leftOut(rollout.previous)) : 0;
   const queued = rollout?.id === status.rollout?.id ? status.queuedCommits - (rollout?.ending ? 0 : carried) : 0;
   return h('div.commits', {id: 'commits'},
     card(`Commits, from merge to ${status.stages[0]?.name ?? 'fleet'}`,

@@ -42,5 +42,5 @@ export const hostsFound = (query, {hosts, total}) => h('section',
   table(['Host', 'Where', 'Service', 'State', 'Serves', 'Goal', 'Failures', '', ''],
     hosts.flatMap(host => (host.services.length ? host.services : [null]).map(s => [
       host.node.name, `${host.node.region} / ${host.node.rack || 'no rack'}`, s?.service, badge(hostState(host, s)),
-      h('code', s?.servingBuild.slice(0, 8)), h('code', s?.goalBuild.slice(0, 8)), failures(s),
+      s?.servesUnrecorded ? 'not on record' : h('code', s?.servingBuild.slice(0, 8)), h('code', s?.goalBuild.slice(0, 8)), failures(s),
       s?.trouble || host.node.excludedBecause && `excluded: ${host.node.excludedBecause}`, s && logLink(s.service, host.node.name)]))));

@@ -6,7 +6,7 @@ import {commitLink, link} from './place.js';
 import {holdsUp, problemList, serviceState} from './problems.js';
 import {rolloutState} from './rollouts.js';
 
-// healthBar shows whether hosts are up, whichever build they run.
+// healthBar shows whether hosts are up, on any build that has not been rolled back.
 const healthBar = ({health}) => bar([['healthy', health?.healthy], ['failing', health?.down?.count], ['silent', health?.silent?.count]]
   .map(([phase, n = 0]) => [phase, n]), health?.hosts);
 
@@ -22,7 +22,7 @@ export const attention = (services, problems) => h('div.notes', {id: 'attention'
 // runs names a service's stable release. That is its first stage's, so it also says how far the release has come.
 function runs(s) {
   const behind = s.stages.findIndex(stage => stage.stableBuild !== s.stableBuild || stage.stableCommit !== s.stableCommit);
-  return [s.stableCommit ? commitLink(s.stableCommit, s.service) : h('code', s.stableBuild.slice(0, 8)),
+  return [s.health?.returning && h('span.quiet', 'returning to '), s.stableCommit ? commitLink(s.stableCommit, s.service) : h('code', s.stableBuild.slice(0, 8)),
     behind > 0 && h('span.quiet', ` as far as ${s.stages[behind - 1].name}`)];
 }
 

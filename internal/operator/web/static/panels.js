@@ -5,7 +5,7 @@ import {canaryResults} from './commits.js';
 import {h, badge, bar, table} from './dom.js';
 import {bytes, clock, count, duration, number, sentence, short} from './format.js';
 import {hostsFound} from './hosts.js';
-import {commitLink, link} from './place.js';
+import {commitLink, commitLinks, link} from './place.js';
 import {rolloutState} from './rollouts.js';
 
 const minHashLength = 4, maxWordsAsked = 200;
@@ -84,6 +84,8 @@ async function hostsNamedIn({service, explanation, commit}) {
 
 const words = name => sentence(name.replaceAll('_', ' '));
 
+const someNames = hosts => hosts.names.join(', ') + (hosts.count > hosts.names.length ? ' and others' : '');
+
 function commitFound(found, moreLinks) {
   const {commit, service} = found, {canary} = commit;
   const times = [[canary ? 'Queue and canaries' : 'Queue', 'queue', 'fetching'], ['Build', 'build', 'stored'], ['Transfer', 'transfer', 'staged'],
@@ -95,7 +97,9 @@ function commitFound(found, moreLinks) {
     h('p', h('b', commit.subject), h('br'), h('span.quiet', `${commit.author}, in ${service}`)),
     h('p.lines', sentence(found.explanation), found.hostCount > 0 && h('span.quiet',
       ` (live on ${number(found.liveHosts - found.liveCanaryHosts)} of ${count(found.hostCount - found.canaryHosts, 'host')})`)),
-    found.unreturned && h('div.note.warn', `It may still be serving on ${count(found.unreturned.count, 'silent host')}: ${found.unreturned.names.join(', ')}.`),
+    found.lacks.length > 0 && h('p', 'Without ', commitLinks(found.lacks, service), ': that release lacks these earlier commits, which are held.'),
+    found.returning && h('div.note.warn', `It was rolled back, and still serves on ${count(found.returning.count, 'host')}: ${someNames(found.returning)}.`),
+    found.unreturned && h('div.note.warn', `It may still be serving on ${count(found.unreturned.count, 'silent host')}: ${someNames(found.unreturned)}.`),
     canary && h('p.lines', `Canary run on group ${canary.group} `, badge(canaryResults[canary.result]), ' ',
       !found.explanation.includes(canary.reason) && sentence(canary.reason)),
     found.stages.length > 0 && h('p.links', found.stages.map(s => h('span', {title: s.waitingFor}, `${s.name} `, state(s.state)))),
@@ -111,9 +115,7 @@ async function difference({service, from, to}) {
     call('GetRollout', {rollout: from}), call('GetRollout', {rollout: to}), call('ListRollouts', {service, limit: maxRollouts})]);
   const [low, high] = await Promise.all([a, b].map(async ({release: {commit}}) => commit && +(await call('GetCommit', {service, commit})).commit.seq))
     .then(seqs => seqs.every(Boolean) ? seqs : [], () => []);
-  const between = Math.abs(high - low) || 0;
-  const {commits} = between
-    ? await call('ListCommits', {service, afterSeq: Math.min(low, high), limit: Math.min(between, maxCommits)}) : {commits: []};
+  const {added, removed, unlisted} = low ? await commitsBetween(service, a.release, low, b.release, high) : {added: [], removed: []};
 
   const choice = (end, chosen) => h('select', {'data-end': end, 'aria-label': end},
     [...rollouts, ...rollouts.some(r => r.id === chosen.id) ? [] : [chosen]].map(r => h('option', {value: r.id, selected: r.id === chosen.id},
@@ -132,10 +134,26 @@ async function difference({service, from, to}) {
     h('h3', 'Settings'),
     changed.length ? table(['Key', 'From', 'To'], changed.map(key => [h('code', key), value(before.get(key)), value(after.get(key))]))
       : h('p.quiet', 'They are the same.'),
-    h('h3', between ? `${count(between, 'commit')} ${high > low ? 'added' : 'taken away'}` : 'Commits',
-      commits.length < between && h('small', ` (only ${number(commits.length)} are listed)`)),
-    between ? table(['Commit', 'Subject', 'Author'], commits.toReversed().map(c => [commitLink(c.id), c.subject, c.author]))
-      : h('p.quiet', low ? 'They are built from the same commit.' : 'The fleet does not know the commits of both.'));
+    commitList(added, 'added'), commitList(removed, 'taken away'),
+    unlisted > 0 && h('p.quiet', `Up to ${count(unlisted, 'newer commit')} between them are not listed.`),
+    added.length + removed.length === 0 && [h('h3', 'Commits'),
+      h('p.quiet', low ? 'They are built from the same commits.' : 'The fleet does not know the commits of both.')]);
+}
+
+const commitList = (commits, what) => commits.length > 0 && [h('h3', `${count(commits.length, 'commit')} ${what}`),
+  table(['Commit', 'Subject', 'Author'], commits.map(c => [commitLink(c.id), c.subject, c.author]))];
+
+// commitsBetween returns the commits that only one of two releases has, newest first. Each release comes with the seq of its commit.
+async function commitsBetween(service, from, fromSeq, to, toSeq) {
+  const between = Math.abs(toSeq - fromSeq), leftOut = [...from.without, ...to.without].filter(id => from.without.includes(id) !== to.without.includes(id));
+  const [{commits}, ...others] = await Promise.all([
+    between ? call('ListCommits', {service, afterSeq: Math.min(fromSeq, toSeq), limit: Math.min(between, maxCommits)}) : {commits: []},
+    ...leftOut.map(commit => call('GetCommit', {service, commit}))]);
+  const records = [...commits, ...others.map(found => found.commit)].sort((x, y) => y.seq - x.seq);
+  const contents = (release, seq) => new Map(records
+    .filter(c => c.seq <= seq && !release.without.includes(c.id) && (!c.dropped || seq <= Math.max(c.seq, c.droppedAfterSeq))).map(c => [c.id, c]));
+  const before = contents(from, fromSeq), after = contents(to, toSeq), onlyIn = (one, other) => [...one.values()].filter(c => !other.has(c.id));
+  return {added: onlyIn(after, before), removed: onlyIn(before, after), unlisted: between - maxCommits};
 }
 
 // settings maps each key of a run section, such as env.PORT, to its value as text. A secret has only a name and a version.

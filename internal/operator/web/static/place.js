@@ -22,5 +22,6 @@ export function go(address) {
 
 export const commitLink = (id, service = here().service) =>
   h('a', {href: service === here().service ? over({commit: id}) : link({service, commit: id})}, h('code', id.slice(0, 8)));
+export const commitLinks = (ids, service) => ids.map((id, i) => [i > 0 && ', ', commitLink(id, service)]);
 export const hostLink = name => h('a', {href: over({find: name})}, name);
 export const logLink = (service, host) => h('a', {href: link({service, host})}, 'Log');

@@ -5,12 +5,12 @@ import {orderButton} from './orders.js';
 import {link} from './place.js';
 import {rolloutState} from './rollouts.js';
 
-const kinds = {outage: 'Service down', node: 'Fleetwave itself', stuck: 'Stuck'};
+const kinds = {outage: 'Service down', node: 'Fleetwave itself', stuck: 'Stuck', pending: 'Under way'};
 
 export const affecting = (problems, service) => problems.filter(p => !p.services || p.services.includes(service));
 export const holdsUp = (problems, service) => problems.some(p => p.holdsUp?.includes(service));
 
-// withCommands sets the parts of a text that are in backquotes as code.
+// withCommands sets the parts of a text that are in backquotes as code. It is not for a text that quotes people.
 const withCommands = text => text.split('`').map((part, i) => i % 2 ? h('code', part) : part);
 
 function remedy({order, stage, services, hosts}, statuses) {
@@ -27,13 +27,14 @@ function remedy({order, stage, services, hosts}, statuses) {
 // problemList links to each problem's service, unless that is the one on the page.
 export const problemList = (problems, statuses, shownService) => problems.map(p => h(`div.problem.${p.kind}.${p.grave ? 'bad' : 'warn'}`,
   h('span.kind', kinds[p.kind]),
-  h('div', h('b', p.title), p.detail && h('span.why', withCommands(p.detail)), p.next && h('span.why.quiet', 'Next: ', withCommands(p.next))),
+  h('div', h('b', p.title), p.detail && h('span.why', p.detail), p.next && h('span.why.quiet', 'Next: ', withCommands(p.next))),
   remedy(p, statuses),
   p.services?.length === 1 && p.services[0] !== shownService && h('a', {href: link({service: p.services[0]})}, `Open ${p.services[0]}`)));
 
 // serviceState is how a service is now. How its last rollout ended is history.
 export function serviceState(s, problems) {
   const own = problems.filter(p => p.services?.includes(s.service)), {healthy = 0, down} = s.health ?? {};
+  if (s.health?.returning && !down?.count) return ['warn', 'Rolling back'];
   if (own.some(p => p.kind === 'outage')) return ['bad', healthy > 0 ? 'Partly down' : down?.count ? 'Down' : 'Silent'];
   if (s.incident) return ['bad', 'Incident'];
   if (own.some(p => p.grave)) return ['warn', 'Held up'];

@@ -6,7 +6,7 @@ import {bytes, clock, count, duration, elapsed, number, percent, sentence, short
 import {missingCard, troubledCard} from './hosts.js';
 import {mapCard, phases, sizeOf, split} from './map.js';
 import {orderButton} from './orders.js';
-import {commitLink, link, over} from './place.js';
+import {commitLink, commitLinks, link, over} from './place.js';
 import {affecting, holdsUp, problemList, serviceState} from './problems.js';
 import {causes, inEarlyBake, onlyRotates, rolloutState, succeeded, toUndo, undoable} from './rollouts.js';
 
@@ -15,9 +15,10 @@ export function servicePage({status, problems, rollout, detail, shipped, now}) {
   // Once a rollout has been undone, the title is about what hosts went back to.
   const undone = live && rollout?.ending && (rollout.withdrawal || !succeeded(rollout));
   const subject = undone ? undoable(status, detail.history) : rollout;
+  const runs = status.health?.returning ? 'Returning to' : 'Runs';
   const top = h('div.title', h('h1', service), badge(live ? serviceState(status, problems) : rolloutState(rollout)),
     live ? buttons(status, detail.history) : h('a.buttons', {href: link({service})}, 'Back to what is happening now'),
-    h('span.about', {id: 'about'}, subject ? about(subject, live) : status.stableBuild && ['Runs build ', h('code', short(status.stableBuild))],
+    h('span.about', {id: 'about'}, subject ? about(subject, live && runs) : status.stableBuild && [`${runs} build `, h('code', short(status.stableBuild))],
       rollout && [(subject || status.stableBuild) && ' · ', h('a', {href: over({logs: 'hosts'})}, 'Logs')]));
   const notes = h('div.notes', live && liveNotes(status, problems, now), rollout && verdict(rollout, live), missingDetail(detail));
   const story = rollout && timelineCard(rollout, detail.build, now), history = historyCard(detail.history, rollout);
@@ -37,9 +38,11 @@ function missingDetail({unread, overdue, error}) {
     error ?? 'They come from the fleet\'s leader, which does not answer.');
 }
 
-const about = (r, live) => [
-  live ? r.ending ? 'Runs build ' : 'Rolling out build ' : 'Build ', h('code', short(r.release.build)), r.stage && ` in ${r.stage}`,
-  ` · ${bytes(r.release.sizeBytes)}`, r.release.commit && [' · commit ', commitLink(r.release.commit)], ` · ordered by ${r.orderedBy}`,
+// runs is the verb for a rollout that has ended. A page about the past has none.
+const about = (r, runs) => [
+  runs ? r.ending ? `${runs} build ` : 'Rolling out build ' : 'Build ', h('code', short(r.release.build)), r.stage && ` in ${r.stage}`,
+  ` · ${bytes(r.release.sizeBytes)}`, r.release.commit && [' · commit ', commitLink(r.release.commit)],
+  r.release.without.length > 0 && [', without ', commitLinks(r.release.without)], ` · ordered by ${r.orderedBy}`,
   r.previous && [' · ', differenceLink(r, 'What changed')]];
 
 const differenceLink = (r, label) => h('a', {href: over({from: r.previous.rollout, to: r.id})}, label);
@@ -119,7 +122,7 @@ function timelineCard(r, build, now) {
       step('healthy', name, wave.reached, r.waves[i + 1]?.opened ?? decided);
     }
   });
-  if (r.ending && !succeeded(r)) step('failing', 'Roll back', decided, r.ending.ended);
+  if (r.ending && !succeeded(r)) step('failing', 'Order the rollback', decided, r.ending.ended);
   return card('Timeline',
     `from ${clock(r.accepted)}` + (r.ending ? '' : `, deadline in ${duration(+r.accepted.fleetMs + +r.policy.deadlineMs - now.fleetMs)}`),
     h('ol.timeline', steps.map(s => s.phase
@@ -148,7 +151,7 @@ function bytesCard(status) {
       wan > 0 && [' Each region took in ', h('b', `${wan.toFixed(2)}×`), ' the build.']));
 }
 
-function stagesCard({service, stages, rollout}, history, now) {
+function stagesCard({service, stages, rollout, health}, history, now) {
   const release = (build, commit) => [h('code', build.slice(0, 8)), commit && [h('span.quiet', ' from '), commitLink(commit)]];
   const inForce = stage => history.find(r => r.stage === stage.name && succeeded(r) && !r.withdrawal && !onlyRotates(r) && r.release.build === stage.stableBuild);
   const atGate = (stage, gate) => h('div.gate',
@@ -158,7 +161,7 @@ function stagesCard({service, stages, rollout}, history, now) {
     gate.needsApproval && !gate.approvedBy && orderButton('approve', {service, stage, gate}));
   return stages.length > 0 && card('Stages', null, h('ol.stages', {id: 'stages'}, stages.map(stage => h('li',
     h('h3', stage.name, stage.rollout && stage.rollout === rollout?.id && badge(rolloutState(rollout)), h('small', count(stage.hosts, 'host'))),
-    h('div.gate', h('span', stage.stableBuild ? ['Runs ', release(stage.stableBuild, stage.stableCommit)] : 'Runs nothing yet'),
+    h('div.gate', h('span', stage.stableBuild ? [health?.returning ? 'Is to run ' : 'Runs ', release(stage.stableBuild, stage.stableCommit)] : 'Runs nothing yet'),
       !stage.rollout && inForce(stage) && orderButton('rollback', toUndo(inForce(stage), history), {quiet: true})),
     stage.waiting.length > 0 && h('div.scroll', h('p.quiet', 'At its gate'), stage.waiting.map(gate => atGate(stage, gate)))))));
 }
