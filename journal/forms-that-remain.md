@@ -19,7 +19,7 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 
 ## Fixes whose tests are thin
 
-- FL7, DB4, OR9, OR31, OR48, SE35, CN31 and CN32 have no Go test of their own. The fixes of DB1, DB4 and DB6 have not been played in a browser, so those count as open.
+- FL7, OR9, OR31, OR48, SE35, CN31 and CN32 have no Go test of their own.
 - Many new tests were never run without their fix: those of `volume`, of build scripts, and most of those for input. For them the evidence is the tester's script, which showed the bug before and does not now.
 - Only the cost of uploading before the order was timed.
 - A second reader (a model) found that `lab/play/rollback.go` accepted more refusals than the product's rule gives, and that `explore` allows an unheld file to go out before a held one, as SE44 requires.

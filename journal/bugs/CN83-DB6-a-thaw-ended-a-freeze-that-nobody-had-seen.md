@@ -21,3 +21,5 @@ One more stored field. Two people under one name count as one.
 ## Tests
 
 `state.TestAThawDoesNotEndTheFreezesOfSeveralOperatorsUnasked`.
+
+`web.TestThePageSaysWhatAReleaseLacks` and `web.TestADialogDoesWhatItSaysAndNothingToANewerBuild` play DB6, in Chromium against a real fleet.

@@ -21,3 +21,5 @@ As for OR4.
 ## Tests
 
 `state.TestARollbackOfANamedRolloutSparesANewerBuildOfItsStage`.
+
+`web.TestADialogDoesWhatItSaysAndNothingToANewerBuild` plays it, in Chromium against a real fleet.

@@ -21,3 +21,5 @@ None.
 ## Tests
 
 `cli.TestARollbackIsNotSaidToHaveDoneWhatItDidNot`.
+
+`web.TestADialogDoesWhatItSaysAndNothingToANewerBuild` and `web.TestARollbackIsNotShownAsDoneWhileHostsServeTheBadBuild` play DB4, in Chromium against a real fleet.

@@ -29,8 +29,7 @@ type totals struct {
 	recent      map[api.Cause]uint64 // the endings of the last recentFor, in any term
 	mergeToLive prometheus.Histogram
 
-	lastEnded  string // the id of the newest rollout that has been counted
-	shippedSeq uint64 // the sequence number of the newest commit that has been counted
+	lastEnded string // the id of the newest rollout that has been counted
 }
 
 func newTotals(service string) *totals {
@@ -50,7 +49,6 @@ func startTotals(state *state.State) map[string]*totals {
 	all := map[string]*totals{}
 	for _, svc := range state.Services() {
 		n := newTotals(svc.Name())
-		n.shippedSeq = svc.ShippedSeq
 		for _, r := range svc.Rollouts {
 			if r.Ending != nil {
 				n.lastEnded = r.Id
@@ -63,15 +61,15 @@ func startTotals(state *state.State) map[string]*totals {
 
 // catchUp counts the rollouts that have ended, and the commits that have shipped, since the last call.
 func (n *totals) catchUp(svc *state.Service) {
-	counted := slices.IndexFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == n.lastEnded })
+	counted, ended := slices.IndexFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == n.lastEnded }), map[string]bool{}
 	for _, r := range svc.Rollouts[counted+1:] {
 		if r.Ending != nil {
 			n.endings[r.Ending.Cause]++
-			n.lastEnded = r.Id
+			n.lastEnded, ended[r.Id] = r.Id, true
 		}
 	}
-	for n.shippedSeq = min(n.shippedSeq, svc.ShippedSeq); n.shippedSeq < svc.ShippedSeq; n.shippedSeq++ {
-		if c := svc.Commit(n.shippedSeq + 1); c.GetShipped() != nil {
+	for _, c := range svc.Commits {
+		if ended[c.ShippedIn] && c.Shipped != nil {
 			n.mergeToLive.Observe(float64(c.Shipped.FleetMs-c.Seen.GetFleetMs()) / 1000)
 		}
 	}
@@ -174,7 +172,7 @@ func (t *term) measureService(p *metrics.Scrape, svc *state.Service, s *api.Serv
 	}
 	p.Gauge("rollout_age_seconds", "How long the running rollout has run, or 0.", float64(running)/1000, of()...)
 	p.Gauge("queue_age_seconds", "How long the oldest queued commit has waited, or 0.", float64(waiting)/1000, of()...)
-	p.Gauge("queue_commits", "Commits that are not yet live.", float64(s.QueuedCommits), of()...)
+	p.Gauge("queue_commits", "Commits that are not yet live.", float64(len(svc.CommitsNotYetLive())), of()...)
 	p.Gauge("service_frozen", "Whether the service is frozen.", metrics.Bool(s.FrozenBecause != ""), of()...)
 	for kind, label := range map[api.Incident_Kind]string{api.Incident_KIND_PROGRAMS: "programs", api.Incident_KIND_BUILDS: "builds"} {
 		p.Gauge("service_incident", "Whether programs or builds that had passed before are failing now.",

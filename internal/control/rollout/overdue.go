@@ -65,11 +65,8 @@ func (t *rollbackTracker) updateRecall(svc *state.Service, recall *api.Recall, h
 	if hosts.all.IsEmpty() {
 		return
 	}
-	// The release may be the goal again, if it only ran out of time or its bar was lifted. Hosts are then right to serve it.
-	stillServing := roaring.New()
-	if recall.Release != svc.Stable().GetId() && recall.Release != svc.GoalView().Candidate.GetId() {
-		stillServing = roaring.And(t.state.Members(svc), t.reports.hosts(svc.Name(), api.Fact_KIND_SERVES, recall.Release))
-	}
+	stillServing := roaring.And(t.state.Members(svc), t.reports.hosts(svc.Name(), api.Fact_KIND_SERVES, recall.Release))
+	stillServing.AndNot(t.mayServeAgain(svc, recall))
 	before := count(hosts.all)
 	hosts.all.And(roaring.Or(offGoal, stillServing))
 	hosts.unrecorded = hosts.unrecorded || count(hosts.all) < before
@@ -133,16 +130,54 @@ func (t *rollbackTracker) overdueHosts() *api.OverdueHosts {
 	}
 }
 
-// unreturned returns the silent hosts that were told to run one of the chosen releases, and have not been seen since its rollback.
-func (t *term) unreturned(svc *state.Service, chosen func(*api.Release) bool) *roaring.Bitmap {
-	silent := roaring.New()
-	for _, recall := range svc.Recalls {
-		hosts := t.service(svc.Name()).rollbacks.byRecall[keyOf(recall)]
-		if hosts != nil && recall.Release != svc.Stable().GetId() && chosen(svc.Rollout(recall.Rollout).GetRelease()) {
-			silent.Or(roaring.AndNot(hosts.all, t.reports.Present()))
+// mayServeAgain returns the hosts of the stages whose goal is a recalled release again, because it only ran out of time or its bar was lifted.
+func (t *term) mayServeAgain(svc *state.Service, recall *api.Recall) *roaring.Bitmap {
+	hosts, running := roaring.New(), svc.Running()
+	for stage := range svc.Stages {
+		rollingOut := running.GetRelease().GetId() == recall.Release && int(running.GetStageIndex()) == stage
+		if rollingOut || svc.StableIn(stage).GetId() == recall.Release {
+			hosts.Or(t.state.HostsIn(svc, stage))
 		}
 	}
-	return silent
+	return hosts
+}
+
+// owingReturn returns the members that must leave a recalled release, and have not been seen to.
+func (t *term) owingReturn(svc *state.Service, recall *api.Recall) *roaring.Bitmap {
+	var hosts *roaring.Bitmap
+	if followed := t.service(svc.Name()).rollbacks.byRecall[keyOf(recall)]; followed != nil {
+		hosts = followed.all.Clone()
+	} else {
+		hosts = state.Hosts(recall.Hosts)
+	}
+	if hosts.And(t.state.Members(svc)); !hosts.IsEmpty() {
+		hosts.AndNot(t.mayServeAgain(svc, recall))
+	}
+	return hosts
+}
+
+// unreturned returns the silent hosts that were told to run one of the chosen releases, and have not been seen since its rollback.
+func (t *term) unreturned(svc *state.Service, chosen func(*api.Release) bool) *roaring.Bitmap {
+	all := roaring.New()
+	for _, recall := range svc.Recalls {
+		silent := roaring.AndNot(t.owingReturn(svc, recall), t.reports.Present())
+		if !silent.IsEmpty() && chosen(svc.Rollout(recall.Rollout).GetRelease()) {
+			all.Or(silent)
+		}
+	}
+	return all
+}
+
+// returning returns the hosts that say that they still serve one of the chosen releases, although it has been rolled back.
+func (t *term) returning(svc *state.Service, chosen func(*api.Release) bool) *roaring.Bitmap {
+	all := roaring.New()
+	for _, recall := range svc.Recalls {
+		serving := t.reports.hosts(svc.Name(), api.Fact_KIND_SERVES, recall.Release)
+		if !serving.IsEmpty() && chosen(svc.Rollout(recall.Rollout).GetRelease()) {
+			all.Or(roaring.And(serving, t.owingReturn(svc, recall)))
+		}
+	}
+	return all
 }
 
 // overdueFrom returns the oldest rollout whose rollback deadline a host has missed, or is empty.

@@ -41,10 +41,11 @@ type reports struct {
 	known  *state.State   // for which services and hosts exist
 	relays []*relayReport // sorted by name
 
-	// These three are caches. anyRelay holds the hosts that are present at some relay, and severalRelays those that are
+	// These four are caches. anyRelay holds the hosts that are present at some relay, and severalRelays those that are
 	// present at more than one. Both are nil when they need to be worked out again.
 	anyRelay, severalRelays *roaring.Bitmap
 	merged                  map[string]map[fact]*roaring.Bitmap // by service
+	servedBy                map[string]servedCache              // by service
 	// versions counts the changes to each service's aggregates. Under "" it counts the changes of presence.
 	versions map[string]uint64
 
@@ -96,7 +97,7 @@ type fact struct {
 
 func newReports(known *state.State, now time.Duration) *reports {
 	return &reports{
-		known: known, merged: map[string]map[fact]*roaring.Bitmap{}, versions: map[string]uint64{},
+		known: known, merged: map[string]map[fact]*roaring.Bitmap{}, versions: map[string]uint64{}, servedBy: map[string]servedCache{},
 		thisWindow: roaring.New(), lastWindow: roaring.New(), windowEnds: now + absenceWindow,
 	}
 }
@@ -129,8 +130,10 @@ func (r *reports) Summary(relay string, s *api.Summary) error {
 	}
 	for _, t := range s.Aggregates {
 		if _, err := r.known.Service(t.Service); err != nil && t.Service != aboutHosts {
-			report.noteUnrecorded(t)
-			continue
+			// Relays send only changes, so those of a deleted service are needed for when it is applied again.
+			if report.noteUnrecorded(t); r.known.AbsentSince(t.Service) == 0 {
+				continue
+			}
 		}
 		old := cmp.Or(report.aggregates[t.Service], &aggregate{})
 		parsed, err := parseAggregate(t, old)

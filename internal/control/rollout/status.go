@@ -78,17 +78,11 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 	if s.now() > s.began+buildqueue.LostAfter {
 		status.LostBuild = s.stores.lostBuild(svc)
 	}
-	if status.Rollout != nil {
-		status.Rollout.CountedHosts, status.Rollout.CanaryHosts, status.Rollout.IgnoredHosts = nil, nil, nil
+	if r := status.Rollout; r != nil {
+		r.CountedHosts, r.CanaryHosts, r.IgnoredHosts, r.ExcludedHosts = nil, nil, nil, nil
 	}
-	if ending := status.Rollout.GetEnding(); len(ending.GetMissing()) > maxMissingInStatus {
-		ending.Missing = slices.Clone(ending.Missing[:maxMissingInStatus])
-	}
-	if ending := status.Rollout.GetEnding(); len(ending.GetCanaries()) > maxMissingInStatus {
-		ending.Canaries = slices.Clone(ending.Canaries[:maxMissingInStatus])
-	}
-	if ending := status.Rollout.GetEnding(); len(ending.GetIgnored()) > maxMissingInStatus {
-		ending.Ignored = slices.Clone(ending.Ignored[:maxMissingInStatus])
+	if e := status.Rollout.GetEnding(); e != nil {
+		e.Missing, e.Canaries, e.Ignored, e.Excluded = firstFew(e.Missing), firstFew(e.Canaries), firstFew(e.Ignored), firstFew(e.Excluded)
 	}
 	listCommits(status, svc)
 
@@ -111,6 +105,8 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 	}
 	return status
 }
+
+func firstFew[T any](hosts []T) []T { return slices.Clone(hosts[:min(len(hosts), maxMissingInStatus)]) }
 
 func anyRelease(*api.Release) bool { return true }
 
@@ -193,12 +189,13 @@ func listCommits(status *api.ServiceStatus, svc *state.Service) {
 func (s statusReader) health(svc *state.Service) *api.ServiceHealth {
 	counted := s.state.Counted(svc)
 	withAny := func(kind api.Fact_Kind) *roaring.Bitmap { return s.reports.hostsWithAny(svc.Name(), kind) }
-	healthy := roaring.And(counted, withAny(api.Fact_KIND_HEALTHY))
+	up, returning := withAny(api.Fact_KIND_HEALTHY), s.returning(svc, anyRelease)
+	healthy := roaring.AndNot(roaring.And(counted, s.reports.healthyOn(svc, anyRelease)), returning)
 	down, fallenBack := roaring.New(), roaring.New()
 	for stage := range svc.Stages {
 		if stable := svc.StableIn(stage); stable != nil {
 			hosts := roaring.And(counted, s.state.HostsIn(svc, stage))
-			down.Or(roaring.AndNot(hosts, healthy))
+			down.Or(roaring.AndNot(hosts, up))
 			hosts.And(s.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, stable.Rollout))
 			fallenBack.Or(roaring.AndNot(hosts, s.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, stable.Id)))
 		}
@@ -215,7 +212,7 @@ func (s statusReader) health(svc *state.Service) *api.ServiceHealth {
 		return &api.SomeHosts{Count: uint32(count(hosts)), Names: s.someNames(hosts)}
 	}
 	health := &api.ServiceHealth{
-		Hosts: uint32(count(counted)), Healthy: uint32(count(healthy)),
+		Hosts: uint32(count(counted)), Healthy: uint32(count(healthy)), Returning: s.someHosts(returning),
 		Down: some(down), FallenBack: some(fallenBack), Silent: some(roaring.AndNot(counted, s.reports.Present())),
 	}
 	health.OldPrograms, health.Kept = s.oldPrograms(svc), s.keptPrograms(svc)
@@ -353,9 +350,11 @@ func (s statusReader) HostStatus(host *api.Node, services []*state.Service) *api
 			Killed:      reported(api.Fact_KIND_KILLED, ""),
 			OverdueFrom: s.service(svc.Name()).rollbacks.overdueFrom(svc, host.Number),
 		}
-		for _, release := range append([]*api.Release{svc.Latest().GetRelease(), goal}, svc.Good()...) {
-			if release != nil && reported(api.Fact_KIND_SERVES, release.Id) {
-				hs.ServingBuild, hs.Healthy = release.Build, reported(api.Fact_KIND_HEALTHY, release.Id)
+		for _, served := range s.reports.served(svc) {
+			// While a host moves between relays they may disagree. It is on its goal only once both say so.
+			if reported(api.Fact_KIND_SERVES, served.id) && (hs.ServingBuild == "" || served.id != goal.GetId()) {
+				hs.ServingBuild, hs.ServesUnrecorded = served.GetBuild(), served.Release == nil
+				hs.Healthy = reported(api.Fact_KIND_HEALTHY, served.id)
 			}
 		}
 		for _, stage := range svc.Goal.Stage {

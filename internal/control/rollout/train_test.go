@@ -75,8 +75,8 @@ func TestTheCulpritIsFoundWhereverItIs(t *testing.T) {
 		if named := r.Culprits(); !slices.Equal(named, commits(culprit, culprit)) || r.Svc().ShippedSeq != uint64(culprit) {
 			t.Fatalf("with c%d bad, %v were named and %d shipped", culprit, named, r.Svc().ShippedSeq)
 		}
-		if culprit < 12 && r.stageOf("c12") != "held" {
-			t.Errorf("c12 is %s", r.stageOf("c12"))
+		if c12 := r.whereIs("c12"); c12.Stage != "failed" || strings.Contains(c12.Explanation, "on top of the culprit") != (culprit < 12) {
+			t.Errorf("c12 is %s: %s", c12.Stage, c12.Explanation)
 		}
 		r.mergeAndBuild("fix")
 		r.runFor(20 * time.Second)

@@ -91,10 +91,13 @@ func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	where := s.Stage(now, svc, c)
 	c = where.Commit
 	where.Commit, where.ForgeTrouble = proto.CloneOf(c), svc.Forge.GetTrouble()
-	live, canaries := s.hostsRunning(svc, c), s.state.Canaries(svc)
+	hasIt := func(release *api.Release) bool { return svc.ContentsOf(release).Has(c) }
+	returning := s.returning(svc, hasIt)
+	live, canaries := roaring.Or(s.reports.healthyOn(svc, hasIt), returning), s.state.Canaries(svc)
+	live.And(s.state.Members(svc))
 	where.HostCount, where.LiveHosts = uint32(count(s.state.Members(svc))), uint32(count(live))
 	where.CanaryHosts, where.LiveCanaryHosts = uint32(count(canaries)), uint32(live.AndCardinality(canaries))
-	where.Unreturned = s.someHosts(s.unreturned(svc, func(release *api.Release) bool { return svc.ContentsOf(release).Has(c) }))
+	where.Returning, where.Unreturned = s.someHosts(returning), s.someHosts(s.unreturned(svc, hasIt))
 	times := s.Times(now, svc, c)
 	where.QueueMs, where.BuildMs, where.TransferMs, where.StartMs, where.BakeMs = times.QueueMs, times.BuildMs, times.TransferMs, times.StartMs, times.BakeMs
 	return where
@@ -152,21 +155,32 @@ func shippedRecord(svc *state.Service, id string) *api.Commit {
 	return nil
 }
 
-// hostsRunning returns the hosts that are healthy on a release that contains the commit.
-func (s statusReader) hostsRunning(svc *state.Service, c *api.Commit) *roaring.Bitmap {
-	hosts := roaring.New()
-	for _, release := range fleet.Releases(svc.Goal) {
-		if svc.ContentsOf(release).Has(c) {
-			hosts.Or(s.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, release.Id))
+// withdrawnCarrier returns the rollout in which a commit shipped, if that and all since have been withdrawn. Otherwise it returns nil.
+func withdrawnCarrier(svc *state.Service, c *api.Commit) (carrier *api.Rollout) {
+	for _, r := range slices.Backward(svc.Rollouts) {
+		// A service that has been deleted keeps its rollouts, and numbers its commits afresh.
+		if r.Withdrawal == nil || r.Accepted.GetFleetMs() < c.Seen.GetFleetMs() {
+			break
+		}
+		if r.ToSeq >= c.Seq && !slices.Contains(r.Release.Without, c.Id) {
+			carrier = r
 		}
 	}
-	return hosts
+	return carrier
+}
+
+func explainWithdrawal(r *api.Rollout) string {
+	what := r.Withdrawal.OrderedBy + " took back"
+	if r.Withdrawal.OrderedBy == "unknown" { // The order was lost, and is known only from the hosts' goal.
+		what = "was taken back before a restore"
+	}
+	return fmt.Sprintf("it shipped in rollout %s, which %s; it goes out again with the next commit", r.Id, what)
 }
 
 // stageOf names a commit's stage and explains it. The carrier is the rollout that is shipping it, or nil.
 func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Rollout) (stage, explanation string) {
 	waiting := s.service(svc.Name()).waiting.what
-	e, claim, latest := svc.Line().Entry(c), s.builds.ClaimOn(s.now(), svc, c), svc.Latest()
+	e, claim, withdrawn := svc.Line().Entry(c), s.builds.ClaimOn(s.now(), svc, c), withdrawnCarrier(svc, c)
 	switch {
 	case c.RevertedBy != "" && !c.Dropped:
 		return "reverted", explainRevert(svc, c)
@@ -184,9 +198,8 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 	case carrier != nil:
 		return "rolling_out", fmt.Sprintf("rollout %s has opened %d of %d waves, and is waiting for %s",
 			carrier.Id, len(carrier.Waves), len(carrier.Policy.WavesPercent), cmp.Or(waiting, "its next step"))
-	case latest.GetWithdrawal() != nil && latest.ToSeq >= c.Seq && c.Hold == nil:
-		return "held", fmt.Sprintf("it shipped in rollout %s, which %s took back; it goes out again with the next commit",
-			latest.Id, latest.Withdrawal.OrderedBy)
+	case withdrawn != nil && c.Hold == nil:
+		return "held", explainWithdrawal(withdrawn)
 	case e != nil && (e.Failing() || e.Hold != nil || e.Stopped):
 		stage, explanation := explainFailure(svc, e)
 		if why := s.builds.WhyUnreverted(s.now(), svc, c); why != "" {
@@ -299,6 +312,11 @@ func explainFailure(svc *state.Service, e *judge.Entry) (stage, explanation stri
 		return "held", "it has failed, but so has what passed before, and it is tried again when this incident is over: " + incident.Reason
 	case e.HoldReason() == api.Hold_REASON_SUSPECT:
 		return stage, "it failed where the branch without it did not, and is on trial" + detail
+	case fault != nil && e.Status == judge.Barred:
+		if stage = "held"; failsOnTopOfAFault(svc) {
+			stage = "failed"
+		}
+		return stage, explainBarOnTopOf(fault, e) + detail
 	case fault != nil && fault.CulpritBecause != "":
 		return "held", fmt.Sprintf("it is on top of the culprit %s (%s), and ships with the fix", fleet.Short(fault.Id), fault.Subject) +
 			buildOutput(e.Commit)
@@ -321,6 +339,18 @@ func explainFailure(svc *state.Service, e *judge.Entry) (stage, explanation stri
 		return "failed", "it has failed, and the fault " + mayHaveBegunIn(others) + ". The failure" + detail
 	}
 	return "failed", "it has failed, and no earlier commit is known to do better with the same service file" + detail
+}
+
+// explainBarOnTopOf is for a commit whose build is barred, and which an earlier commit's fault may excuse.
+func explainBarOnTopOf(fault, e *judge.Entry) string {
+	text := fmt.Sprintf("it is on top of %s (%s), which has failed too", fleet.Short(fault.Id), fault.Subject)
+	if fault.CulpritBecause != "" {
+		text = fmt.Sprintf("it is on top of the culprit %s (%s), and ships with the fix", fleet.Short(fault.Id), fault.Subject)
+	}
+	if e.Build == fault.Build {
+		return text + ". It has the same build, which is barred until an admin runs `fleetwave unbar`"
+	}
+	return text + ". Its own build was rejected"
 }
 
 // buildOutput returns the error from a commit's failed build, on a new line. It is empty if the build has not failed.

@@ -109,5 +109,5 @@ func (r Contents) hasDroppedRevertOf(c *api.Commit) bool {
 
 // reaches reports whether a commit is the tip, or is known to be one of its ancestors.
 func (r Contents) reaches(c *api.Commit) bool {
-	return c.Id == r.tip.Id || c.Seq < r.tip.Seq && !c.Dropped
+	return c.Id == r.tip.Id || c.Seq < r.tip.Seq && (!c.Dropped || r.tip.Seq <= c.DroppedAfterSeq)
 }

@@ -27,7 +27,7 @@ func (svc *Service) dropAfter(fork string) (needed []*api.Commit) {
 		}
 	}
 	for _, c := range dropped {
-		c.Dropped = true
+		c.Dropped, c.DroppedAfterSeq = true, svc.Commits[len(svc.Commits)-1].Seq
 	}
 	svc.Head, svc.Next = fork, nil
 	svc.forgetDroppedReverts()

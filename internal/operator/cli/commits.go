@@ -75,7 +75,7 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, ti
 		switch stage := found.GetStage(); {
 		case stage == "live" || stage == "ignored":
 			return a.show(found, func() { a.printCommit(found) })
-		case stage == "failed" || stage == "dropped" || stage == "reverted" || found.GetCommit().GetCulpritBecause() != "":
+		case stage == "failed" || stage == "dropped" || stage == "reverted":
 			a.show(found, func() { a.printCommit(found) })
 			return &exitError{code: ExitRolledBack}
 		case connect.CodeOf(err) == connect.CodeNotFound:
@@ -168,6 +168,9 @@ func liveOn(found *api.GetCommitResponse) string {
 	text := fmt.Sprintf("%d of %s", found.LiveHosts-found.LiveCanaryHosts, count(found.HostCount-found.CanaryHosts, "host"))
 	if found.CanaryHosts > 0 {
 		text += fmt.Sprintf(", not counting the %d that are canaries", found.CanaryHosts)
+	}
+	if found.Returning != nil {
+		text += "; still serving it, although it was rolled back: " + diagnosis.Names(found.Returning)
 	}
 	if found.Unreturned != nil {
 		text += "; silent since the rollback, and perhaps still running it: " + diagnosis.Names(found.Unreturned)

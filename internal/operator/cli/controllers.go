@@ -148,14 +148,28 @@ func (a *app) describeController(ctx context.Context, n *api.Node) (*api.Describ
 	return client.Pinned(a.id, n).Describe(ctx, &api.DescribeRequest{})
 }
 
+// bestInformed returns the answer to take the voters from. A term says nothing of that: a controller with an old disk raises its own by
+// standing for election. So a leader's answer goes first, and then that with the longest log.
+func bestInformed(answers []*api.DescribeResponse) *api.DescribeResponse {
+	followers := func(d *api.DescribeResponse) (n int) {
+		for _, other := range answers {
+			if d.GetIsLeader() && other.GetLeader() == d.Name {
+				n++
+			}
+		}
+		return n
+	}
+	return slices.MaxFunc(answers, func(x, y *api.DescribeResponse) int {
+		return cmp.Or(cmp.Compare(followers(x), followers(y)), cmp.Compare(x.GetAppliedIndex(), y.GetAppliedIndex()), cmp.Compare(x.GetTerm(), y.GetTerm()))
+	})
+}
+
 func (a *app) listControllers(ctx context.Context, _ []string) error {
 	bestEffort(ctx, a.client.RefreshMemberList)
 	nodes := a.id.Servers(api.Role_ROLE_CONTROLLER)
 	slices.SortFunc(nodes, func(x, y *api.Node) int { return cmp.Compare(x.Name, y.Name) })
 	answers, _ := probeAll(ctx, optionalCallTimeout, nodes, a.describeController)
-	newest := slices.MaxFunc(answers, func(x, y *api.DescribeResponse) int {
-		return cmp.Or(cmp.Compare(x.GetTerm(), y.GetTerm()), cmp.Compare(x.GetAppliedIndex(), y.GetAppliedIndex()))
-	})
+	newest := bestInformed(answers)
 
 	t, rows := newTable("NAME", "REGION", "ADDRESS", "VOTES", "STATE"), []map[string]any{}
 	for i, n := range nodes {

@@ -208,7 +208,7 @@ func describeEnding(r *api.Rollout) string {
 	if r.Ending.HealthyCount < r.HostCount {
 		text += "\nA rollout does not wait for the slowest 0.5% of its hosts. Those catch up by themselves."
 	}
-	if len(r.Ending.Ignored) > 0 {
+	if len(r.Ending.Ignored)+len(r.Ending.Excluded) > 0 {
 		text += "\n" + r.Ending.Reason + "."
 	}
 	text += withheld

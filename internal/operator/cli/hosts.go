@@ -35,8 +35,17 @@ func (a *app) hostsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			selected := list
+			if list.Total == 0 && request.OnlyTroubled {
+				if selected, err = a.client.ListHosts(ctx, &api.ListHostsRequest{Selector: request.Selector, Service: request.Service, Limit: 1}); err != nil {
+					return err
+				}
+			}
 			return a.show(list, func() {
-				if len(list.Hosts) == 0 && request.OnlyTroubled {
+				if selected.Total == 0 && request.OnlyTroubled {
+					a.printf("No host matches. `fleetwave hosts` lists them all.")
+					return
+				} else if len(list.Hosts) == 0 && request.OnlyTroubled {
 					a.printf("Every host is present, and healthy on its goal.")
 					return
 				}
@@ -147,6 +156,8 @@ func describeHostService(h *api.HostStatus, s *api.HostService) string {
 		text = "healthy on " + short(s.ServingBuild)
 	} else if s.ServingBuild != "" {
 		text = "runs " + short(s.ServingBuild)
+	} else if s.ServesUnrecorded {
+		text = "runs a release that is not on record"
 	}
 	if s.GoalBuild != "" && s.GoalBuild != s.ServingBuild {
 		text += ", and should run " + short(s.GoalBuild)

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/publish"
@@ -30,11 +33,17 @@ func (a *app) buildLogCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return publish.ReadLog(ctx, a.id, found.Service, found.Commit.GetId(), follow, logWriter{a})
+			out := inWholeCharacters(logWriter{a})
+			return cmp.Or(publish.ReadLog(ctx, a.id, found.Service, found.Commit.GetId(), follow, out), out.Close())
 		}))
 	a.serviceFlag(c, &request.Service, "look in this `service` only")
 	c.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing until the build ends")
 	return c
+}
+
+// inWholeCharacters holds back the beginning of a character until its end has come.
+func inWholeCharacters(w io.Writer) io.WriteCloser {
+	return transform.NewWriter(w, unicode.UTF8.NewDecoder())
 }
 
 // A logWriter prints the output of a build or a program, which is untrusted, with control characters replaced.

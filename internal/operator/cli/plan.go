@@ -122,11 +122,20 @@ func (a *app) plan(ctx context.Context, service *api.Service) (*plan, error) {
 			return nil, err
 		}
 	}
-	p := makePlan(service, current, hosts.Hosts, past.GetRollouts())
+	// Only admins see the logins and webhook paths of the applied file. Others can compare only the rest.
+	visible, applied := service, current.GetService()
+	hidden := fleet.SpecWithoutLogins(service)
+	if applied != nil && a.id.Node().Role != api.Role_ROLE_ADMIN && !proto.Equal(hidden, service) {
+		visible = hidden
+	}
+	p := makePlan(visible, current, hosts.Hosts, past.GetRollouts())
 	if p.hostMove, err = a.hostsMoved(ctx, current, service); err != nil {
 		return nil, err
 	}
 	p.Warnings = a.limitWarnings(ctx, service.Run.GetLimits(), hosts.Hosts)
+	if visible == hidden {
+		p.Warnings = append(p.Warnings, "Your role cannot see the logins in addresses, or the paths of webhooks, so those are not compared.")
+	}
 	return p, nil
 }
 

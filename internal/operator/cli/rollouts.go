@@ -71,6 +71,8 @@ func outcome(r *api.Rollout) string {
 		return "succeeded" + inStage(r) + ", then withdrawn by " + r.Withdrawal.OrderedBy
 	case r.HostCount == 0: // It is known only from the hosts' goal.
 		return "succeeded" + inStage(r) + " before a restore"
+	case len(r.Ending.Excluded) > 0:
+		return fmt.Sprintf("succeeded on %d/%d%s, with others excluded", r.Ending.HealthyCount, r.HostCount, inStage(r))
 	default:
 		return fmt.Sprintf("succeeded on %d/%d%s", r.Ending.HealthyCount, r.HostCount, inStage(r))
 	}
@@ -142,6 +144,9 @@ func (a *app) printRollout(r *api.Rollout) {
 	}
 	for _, name := range r.Ending.Ignored {
 		a.printf("  out of the count: %s (by rollout.ignore_silent)", name)
+	}
+	for _, name := range r.Ending.Excluded {
+		a.printf("  out of the count: %s (by an operator)", name)
 	}
 }
 

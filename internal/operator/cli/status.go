@@ -92,6 +92,9 @@ func serviceState(s *api.ServiceStatus, problems []diagnosis.Problem, nowMs int6
 	if s.Health.GetHealthy() == 0 && s.Health.GetDown().GetCount() > 0 {
 		parts = append(parts, "down")
 	}
+	if returning := s.Health.GetReturning(); returning != nil {
+		parts = append(parts, "rolling back, with "+count(returning.Count, "host")+" to go")
+	}
 	if r := s.Rollout; r != nil && r.Ending == nil {
 		parts = append(parts, fmt.Sprintf("rolling out %s, %s", describeChange(r.Release, r.Previous), phase(r)))
 	}

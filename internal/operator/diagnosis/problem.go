@@ -14,7 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-// A Kind says what is affected. Problems are listed in this order.
+// A Kind says what is affected. Problems are listed in the order of kindOrder.
 type Kind string
 
 // The kinds.
@@ -25,9 +25,11 @@ const (
 	Node Kind = "node"
 	// Stuck means that programs go on serving, but that changes do not reach them.
 	Stuck Kind = "stuck"
+	// Pending means that a rollback is on its way to the hosts, and is not late yet.
+	Pending Kind = "pending"
 )
 
-var kindOrder = []Kind{Outage, Node, Stuck}
+var kindOrder = []Kind{Outage, Pending, Node, Stuck}
 
 // A Problem is one cause of trouble.
 type Problem struct {

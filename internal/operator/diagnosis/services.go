@@ -46,7 +46,7 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 
 // serviceProblems returns the problems that belong to one service alone.
 func serviceProblems(s *api.ServiceStatus) []Problem {
-	problems := slices.Concat(programsFailing(s), departedHosts(s), lateForRollback(s), blockedRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s), lostBuild(s),
+	problems := slices.Concat(programsFailing(s), departedHosts(s), rollingBack(s), lateForRollback(s), blockedRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s), lostBuild(s),
 		droppedWebhooks(s), waitingForOrders(s), rejectedSettings(s), repeatedInVain(s), dataProblems(s))
 	for i := range problems {
 		problems[i].Subject, problems[i].Services = s.Service, []string{s.Service}
@@ -140,6 +140,19 @@ func incidentProblem(s *api.ServiceStatus) Problem {
 		p.HoldsUp = []string{s.Service}
 	}
 	return p
+}
+
+// rollingBack names the hosts that a rollback has yet to reach, unless a graver problem says why.
+func rollingBack(s *api.ServiceStatus) []Problem {
+	returning := s.Health.GetReturning()
+	if returning.GetCount() <= max(s.Overdue.GetPresent(), s.Health.GetKept().GetHosts().GetCount()) {
+		return nil
+	}
+	return []Problem{{
+		Kind: Pending, Next: "`fleetwave hosts --troubled --service " + s.Service + "`",
+		Title:  fmt.Sprintf("The release of %s that was rolled back still serves on %s: %s", s.Service, count(returning.Count, "host"), Names(returning)),
+		Detail: "A host goes on serving it until it has had its turn, and its next program is ready.",
+	}}
 }
 
 // lateForRollback leaves out the hosts that are silent or down, which other problems name.

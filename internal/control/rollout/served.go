@@ -1,0 +1,60 @@
+package rollout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+)
+
+// Every answer about what runs begins with what hosts say that they serve. The goal says only what they should.
+
+// A servedRelease is one that has the traffic on some host. Its Release is nil if the controllers have no record of it.
+type servedRelease struct {
+	*api.Release
+	id string
+}
+
+// servedCache holds a service's served releases until its record or its reports change.
+type servedCache struct {
+	versions [3]uint64
+	releases []servedRelease
+}
+
+// served returns the releases that a service's hosts serve, in order of id.
+func (r *reports) served(svc *state.Service) []servedRelease {
+	versions := [3]uint64{svc.ChangedIndex, r.versions[svc.Name()], r.versions[""]}
+	if cached := r.servedBy[svc.Name()]; cached.versions == versions {
+		return cached.releases
+	}
+	ids := map[string]bool{}
+	for _, report := range r.relays {
+		for f := range cmp.Or(report.aggregates[svc.Name()], &aggregate{}).facts {
+			if f.kind == api.Fact_KIND_SERVES || f.kind == api.Fact_KIND_HEALTHY {
+				ids[f.subject] = true
+			}
+		}
+	}
+	var releases []servedRelease
+	known := svc.ReleasesOnRecord(ids)
+	for _, id := range slices.Sorted(maps.Keys(ids)) {
+		releases = append(releases, servedRelease{known[id], id})
+	}
+	r.servedBy[svc.Name()] = servedCache{versions, releases}
+	return releases
+}
+
+// healthyOn returns the hosts that are healthy on one of the chosen releases, among those on record.
+func (r *reports) healthyOn(svc *state.Service, chosen func(*api.Release) bool) *roaring.Bitmap {
+	hosts := roaring.New()
+	for _, served := range r.served(svc) {
+		if served.Release != nil && chosen(served.Release) {
+			hosts.Or(r.hosts(svc.Name(), api.Fact_KIND_HEALTHY, served.id))
+		}
+	}
+	return hosts
+}
