@@ -21,3 +21,5 @@ No format or protocol changes.
 ## Tests
 
 `client.TestAnOrderInDoubtOutlastsASlowElectionWithOrWithoutAKey`. The leader's answer to a repeat has no test.
+
+**A bug that the fix caused.** Registering a build then counted as an order carried out, so a refused `ship` exited with 5. Only orders with a key count again. `unbar.txtar` showed it.

@@ -104,7 +104,7 @@ func newClient(httpClient *http.Client, nodes func() []*api.Node) *Client {
 // Close hangs up idle connections. The client can still be used.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// CarriedOut is how many of this client's orders are known to have been carried out.
+// CarriedOut is how many of this client's orders with a key are known to have been carried out.
 func (c *Client) CarriedOut() int64 { return c.carriedOut.Load() }
 
 // NewKey returns a key for a new order.
@@ -154,7 +154,8 @@ func (f *failure) callError(fateUnknown bool) error {
 
 func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		isOrder := ensureKey(request.Any().(proto.Message)) || slices.Contains(ordersWithoutKey, request.Spec().Procedure)
+		hasKey := ensureKey(request.Any().(proto.Message))
+		isOrder := hasKey || slices.Contains(ordersWithoutKey, request.Spec().Procedure)
 		began, fateUnknown := time.Now(), false
 		best := &failure{code: connect.CodeUnavailable, err: errors.New("the member list names no controller")}
 		for round := 0; ; round++ {
@@ -162,7 +163,7 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 				response, f := c.observedAttempt(ctx, send, request, to, round)
 				if f == nil {
 					c.preferred.Store(to)
-					if isOrder {
+					if hasKey {
 						c.carriedOut.Add(1)
 					}
 					return response, nil
