@@ -54,3 +54,5 @@ A program that ignores SIGPIPE and exits with 1, as Python does, cannot be told 
 Of 316 shell scripts of a Debian system, 310 were accepted, and `bash -n` read them all with their checks. Three had a group in a condition, one a job without `wait`, one nested backquotes, and one did not parse.
 
 Still unseen: a failure inside `eval`, a trap or another script, in `>(...)` after its command has ended, and in a job that is still running when a script that has a `kill` ends, or calls `exit`.
+
+Taking the checks out was weighed again. Plain bash would have to refuse `make && make test` before a further line, any `$(...)` in an argument, and `| head`, all of which the manual of 0.3.0 allows. Stored services would stop building. So they stay.

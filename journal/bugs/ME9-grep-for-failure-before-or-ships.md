@@ -21,3 +21,11 @@ None.
 ## Test
 
 `TestAFailureDoesNotPassForAnAnswer` in internal/support/script.
+
+## A further form: a grep without `-q`
+
+`./tests | grep FAILED || passed=yes` shipped. Only a quiet grep was taken to answer a question.
+
+Every reader whose status speaks of its input does: grep, unless it is a filter with `-v`, `jq -e`, and awk with an `exit`. `|| true` still excuses all.
+
+Cost: `make | grep x || retry` ends the script if make fails and grep matches, and says why. Test: `TestASearchMayFindNothingButAFailureIsNoAnswer` in internal/support/script.

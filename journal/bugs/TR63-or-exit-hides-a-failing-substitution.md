@@ -21,3 +21,11 @@ None.
 ## Test
 
 `TestAFailureDoesNotPassForAnAnswer` in internal/support/script.
+
+## A further form: a substitution in the test of an `if`
+
+`if [ -n "$(lint)" ]; then exit 1; fi` shipped when lint crashed. So did `[ -n "$(lint)" ] && exit 1`. Tests that are conditions looked only at the text.
+
+The failure ends the script, unless the command only looks something up, as `command -v` and `ls` do, or sends its errors to /dev/null.
+
+Cost: `if [ "$(tool --version)" != 1 ]` needs `|| true` if the tool may be missing. The log says so. Test: `TestASearchMayFindNothingButAFailureIsNoAnswer` in internal/support/script.

@@ -43,6 +43,9 @@ fleetwave_wrote() {
 	[[ $status == 141 ]] && read -r -t 0 <&1 || return "$status"
 }
 
+# Grep exits with 1 if it has found nothing.
+fleetwave_searched() { return $(($? == 1 ? 0 : $?)); }
+
 # A substitution that fails leaves a file, which fails the command that it is part of. The argument is that command's number.
 fleetwave_marks=${TMPDIR:-/tmp}/fleetwave-$RANDOM$RANDOM$RANDOM
 
@@ -57,6 +60,7 @@ fleetwave_expanded() {
 	local status=$? mark=$fleetwave_marks.$BASHPID.$1
 	[[ -e $mark ]] || return "$status"
 	command -p rm -f "$mark"
+	[[ $3 == false || $- != *e* ]] || fleetwave_unanswered "$2"
 	echo "fleetwave: a substitution on line $2 has failed" >&2
 	return $((status ? status : 1))
 }
@@ -66,20 +70,24 @@ fleetwave_jobs=()
 
 fleetwave_started() { fleetwave_jobs[$!]=$BASHPID; }
 
+# Fails if any argument is not one of those jobs.
 fleetwave_forget() {
-	local job
+	local job status=0
 	for job; do
 		[[ $job != %* ]] || job=$(jobs -p "$job" 2>/dev/null) || continue
-		[[ -z $job || $job == *[!0-9]* ]] || unset "fleetwave_jobs[$job]"
+		[[ $job && $job != *[!0-9]* && ${fleetwave_jobs[job]-} ]] && unset "fleetwave_jobs[$job]" || status=1
 	done
+	return "$status"
 }
 
 kill() {
-	[[ " $* " =~ [\ -](0|(SIG)?(HUP|USR.|STOP|CONT))\  ]] || { fleetwave_kills_unseen=true && fleetwave_forget "$@"; }
+	local first=1
+	case ${1-} in -s | -n) first=3 ;; -*) first=2 ;; esac
+	[[ " $* " =~ [\ -](0|(SIG)?(HUP|USR.|STOP|CONT))\  ]] || fleetwave_forget "${@:first}" || fleetwave_kills_unseen=true
 	builtin kill "$@"
 }
 
-# Once the script has killed anything, or if it may have from another process, the jobs that it does not wait for by id do not fail by SIGKILL or SIGTERM.
+# Once the script has killed something other than a job, or if it may have from another process, the jobs that it does not wait for by id do not fail by SIGKILL or SIGTERM.
 fleetwave_wait() {
 	local status=0
 	builtin wait "$1" || status=$?
@@ -98,18 +106,18 @@ wait() {
 		done
 		builtin wait
 	fi
-	fleetwave_forget "$@"
+	fleetwave_forget "$@" || :
 	for job; do
 		builtin wait "$job" || status=$?
 	done
 	return "$status"
 }
 
-# Ends the script. If it has a command that kills, as in a trap, a job that is still running is left to that.
+# Ends the script. A job that is still running is left alone only if a trap may kill it, or something unseen may have tried to.
 fleetwave_end() {
 	local job status=$?
 	for job in "${!fleetwave_jobs[@]}"; do
-		[[ $- != *e* ]] || { "$fleetwave_kills" && builtin kill -0 "$job" 2>/dev/null; } || fleetwave_wait "$job" || status=$?
+		[[ $- != *e* ]] || { [[ $fleetwave_kills_at_exit$fleetwave_kills_unseen == *true* ]] && builtin kill -0 "$job" 2>/dev/null; } || fleetwave_wait "$job" || status=$?
 	done
 	return "$status"
 }

@@ -40,6 +40,7 @@ const (
 var (
 	waits = regexp.MustCompile(`(^|[^\w-])wait\b`)
 	kills = regexp.MustCompile(`\b(p?kill|killall)\b`)
+	traps = regexp.MustCompile(`\btrap\b`)
 )
 
 // Args returns the command line that runs a script. The error gives the line and the remedy if a failure could go unseen.
@@ -48,7 +49,7 @@ func Args(text string, purpose Purpose) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("is not a bash script: line %w", err)
 	}
-	c := checker{text: text, asked: askedFunctions(file), kills: kills.MatchString(strings.ReplaceAll(text, "kill -0", ""))}
+	c := checker{text: text, searches: map[*syntax.Stmt]bool{}, asked: askedFunctions(file), kills: kills.MatchString(strings.ReplaceAll(text, "kill -0", ""))}
 	c.list(file.Stmts, place{leave: "exit", last: purpose == Verify || len(file.Stmts) == 1})
 	if c.refusal != nil {
 		return nil, c.refusal
@@ -56,7 +57,8 @@ func Args(text string, purpose Purpose) ([]string, error) {
 	if c.hasJobs {
 		c.insert(uint(len(text)), "\nfleetwave_end")
 	}
-	script := fmt.Sprintf(`eval "$1"; shift; fleetwave_kills=%t fleetwave_kills_unseen=%t; %s`, c.kills, killsUnseen(file), c.checked())
+	script := fmt.Sprintf(`eval "$1"; shift; fleetwave_kills_at_exit=%t fleetwave_kills_unseen=%t; %s`,
+		c.kills && traps.MatchString(text), killsUnseen(file), c.checked())
 	return []string{"bash", "-e", "-o", "pipefail", "-O", "inherit_errexit", "-O", "expand_aliases", "-c", script, "bash", checks}, nil
 }
 
@@ -89,7 +91,7 @@ func (p place) takesAnswerOf(reader *syntax.Stmt) bool {
 	if p.asked {
 		return !calls(reader, "tee", "cat", "head", "tail", "sed")
 	}
-	return p.tested && !p.ignored && isQuietGrep(reader)
+	return p.tested && !p.ignored && answers(reader)
 }
 
 func (p place) question() place {
@@ -109,7 +111,9 @@ type checker struct {
 	text       string
 	insertions []insertion
 	// asked has the names of the functions that an `if` or a `!` may call.
-	asked          map[string]bool
+	asked map[string]bool
+	// searches has the greps whose output a test looks at. To find nothing is then no failure.
+	searches       map[*syntax.Stmt]bool
 	hasJobs, kills bool
 	refusal        error
 }
@@ -192,6 +196,10 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 	if stmt.Negated && (!p.tested || p.handled) {
 		p = p.question()
 	}
+	if c.searches[stmt] {
+		c.insert(afterNegation(stmt), " { ")
+		defer c.insert(end(stmt), " || fleetwave_searched; }")
+	}
 	if cmd, ok := stmt.Cmd.(*syntax.BinaryCmd); ok && isPipe(cmd) && p.takesAnswerOf(cmd.Y) {
 		c.insert(afterNegation(stmt), " { ")
 		defer c.insert(end(stmt), fmt.Sprintf(`; fleetwave_answer $? "${PIPESTATUS[-1]}" %d; }`, stmt.Pos().Line()))
@@ -203,9 +211,12 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 		c.refuse(stmt, "write $(...) in place of the inner backquotes")
 	}
 	isPredicate := isTest(stmt) && !p.asserted && (p.tested || p.last && p.asked)
-	if len(found) == 0 || isPredicate || len(found) == 1 && isAssignment(stmt) {
+	mustAnswer := isPredicate && p.asked && slices.ContainsFunc(found, func(s substitution) bool { return !s.isProbe() })
+	if len(found) == 0 || isPredicate && !mustAnswer || len(found) == 1 && isAssignment(stmt) {
 		for _, s := range found {
-			c.list(s.stmts, p.subshell())
+			inside := p.subshell()
+			inside.asked = p.asked && !isPredicate
+			c.list(s.stmts, inside)
 		}
 		c.command(stmt, p)
 		return
@@ -213,12 +224,18 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 	number := start(stmt)
 	c.insert(afterNegation(stmt), fmt.Sprintf(` { fleetwave_expand %d "$_" && : "$_"; `, number))
 	for _, s := range found {
+		if mustAnswer && s.isProbe() {
+			continue
+		}
+		for _, member := range pipeline(s.stmts[len(s.stmts)-1]) {
+			c.searches[member] = isTest(stmt) && isGrep(member)
+		}
 		c.insert(start(s.stmts[0]), beforeWriter)
 		c.list(s.stmts, place{leave: "exit", lax: true})
 		c.insert(s.end, fmt.Sprintf("%s || fleetwave_mark %d", afterWriter, number))
 	}
 	c.command(stmt, p)
-	c.insert(end(stmt), fmt.Sprintf(`; fleetwave_expanded %d %d "$_"; }`, number, stmt.Pos().Line()))
+	c.insert(end(stmt), fmt.Sprintf(`; fleetwave_expanded %d %d %t "$_"; }`, number, stmt.Pos().Line(), mustAnswer))
 }
 
 func (c *checker) command(stmt *syntax.Stmt, p place) {
@@ -272,6 +289,8 @@ func (c *checker) pair(cmd *syntax.BinaryCmd, p place) {
 		left = p.condition()
 		if cmd.Op == syntax.OrStmt && !p.tested {
 			left.handled, left.asserted, left.asked = true, givesUp(cmd.Y), false
+		} else if cmd.Op == syntax.AndStmt && givesUp(cmd.Y) && !calls(cmd.Y, "return") {
+			left.asked = true
 		}
 		left.ignored = p.ignored || cmd.Op == syntax.OrStmt && calls(cmd.Y, "true", ":")
 	default:

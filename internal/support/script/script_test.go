@@ -119,7 +119,7 @@ func TestACommandEndsAtItsFirstFailingLine(t *testing.T) {
 		"f() { yes; }; f 2>&1 | head -1":                                     "y end",
 		"echo $(false || true) $([ -e /nowhere ] && echo there)":             "end",
 		": $(false) || true":                                                 "end",
-		"if [ -z \"$(false)\" ]; then echo empty; fi":                        "empty end",
+		"if [ -z \"$(false)\" ]; then echo empty; fi":                        fails,
 		"f() { [ -e /nowhere ] && true; }; f || echo no":                     "no end",
 		"f() { for c in false true; do $c && return; done; return 1; }; f":   "end",
 		"{ false; echo in; } || true":                                        "in end",
@@ -205,6 +205,49 @@ func TestAFailureDoesNotPassForAnAnswer(t *testing.T) {
 		"alias say=echo\nsay a":                                                             "a end",
 	} {
 		if got := run(t, "bad() { echo FAILED; false; }\n"+text+"\necho end", Build); got != want {
+			t.Errorf("%q gave %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestASearchMayFindNothingButAFailureIsNoAnswer(t *testing.T) {
+	for text, want := range map[string]string{
+		"bad | grep FAILED >/dev/null || passed=yes":                 fails,
+		"bad | awk '/FAILED/ {n++} END {exit !n}' || passed=yes":     fails,
+		"bad | grep -v noise || echo again":                          "FAILED again end",
+		"false | sh || echo other":                                   "other end",
+		`test -z "$(grep TODO /dev/null)" || exit 1`:                 "end",
+		`test -z "$(echo a | grep b)"`:                               "end",
+		`[ "$(grep a $(echo /dev/null) | grep -v b | wc -l)" = 0 ]`:  "end",
+		`test -z "$(grep TODO /nowhere)" || exit 1`:                  fails,
+		`test -z "$(false | grep FAILED)" || exit 1`:                 fails,
+		`if [ -n "$(false)" ]; then exit 1; fi`:                      fails,
+		`if [ -n "$(false | grep FAILED)" ]; then exit 1; fi`:        fails,
+		`[ -n "$(false)" ] && exit 1`:                                fails,
+		`[ -n "$(true)" ] && exit 1`:                                 "end",
+		`if [ -n "$(echo a)" ]; then echo yes; fi`:                   "yes end",
+		`if [ -n "$(false || true)" ]; then exit 1; fi`:              "end",
+		`if [ -n "$(echo a | grep b)" ]; then exit 1; fi`:            "end",
+		`if [ -x "$(command -v no-such)" ]; then exit 1; fi`:         "end",
+		`if [ "$(ls /nowhere | wc -l)" != 0 ]; then exit 1; fi`:      "end",
+		`if [ "$(no-such -V 2>/dev/null)" != 1 ]; then echo get; fi`: "get end",
+		`c=false; until [ -n "$($c a)" ]; do c=echo; done`:           "end",
+	} {
+		if got := run(t, "bad() { echo FAILED; false; }\n"+text+"\necho end", Build); got != want {
+			t.Errorf("%q gave %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestKillingOneJobExcusesNoOther(t *testing.T) {
+	for text, want := range map[string]string{
+		"sh -c 'kill -9 $$' & kill $server; wait":         fails,
+		"sh -c 'kill -9 $$' & kill -s KILL $server; wait": fails,
+		"{ sleep 0.2; false; } & kill $server":            "end fails",
+		"sleep 5 | sleep 5 >&- & kill %1 %2; wait":        "end",
+		"trap 'kill $server' EXIT":                        "end",
+	} {
+		if got := run(t, "sleep 5 >&- & server=$!\n"+text+"\necho end", Build); got != want {
 			t.Errorf("%q gave %q, want %q", text, got, want)
 		}
 	}

@@ -231,9 +231,51 @@ func killsUnseen(file *syntax.File) (found bool) {
 	return found
 }
 
-var quietOption = regexp.MustCompile(`^(-[a-zA-Z]*q[a-zA-Z]*|--quiet|--silent)$`)
+var (
+	quietOption  = regexp.MustCompile(`^(-[a-zA-Z]*q[a-zA-Z]*|--quiet|--silent)$`)
+	invertOption = regexp.MustCompile(`^(-[a-zA-Z]*v[a-zA-Z]*|--invert-match)$`)
+	// setsStatus matches jq's --exit-status, and a program of awk that calls exit.
+	setsStatus   = regexp.MustCompile(`\bexit\b`)
+	statusOption = regexp.MustCompile(`^-[a-zA-Z]*e[a-zA-Z]*$`)
+)
 
-func isQuietGrep(stmt *syntax.Stmt) bool {
-	isQuiet := func(word *syntax.Word) bool { return quietOption.MatchString(word.Lit()) }
-	return calls(stmt, "grep", "egrep", "fgrep", "rg") && slices.ContainsFunc(stmt.Cmd.(*syntax.CallExpr).Args, isQuiet)
+func isGrep(stmt *syntax.Stmt) bool { return calls(stmt, "grep", "egrep", "fgrep", "zgrep", "rg") }
+
+// mentions reports whether any text in a statement matches a pattern.
+func mentions(stmt *syntax.Stmt, pattern *regexp.Regexp) (found bool) {
+	syntax.Walk(stmt, func(node syntax.Node) bool {
+		switch text := node.(type) {
+		case *syntax.Lit:
+			found = found || pattern.MatchString(text.Value)
+		case *syntax.SglQuoted:
+			found = found || pattern.MatchString(text.Value)
+		}
+		return true
+	})
+	return found
+}
+
+// answers reports whether a reader's status says something about its input. A filter's does not.
+func answers(reader *syntax.Stmt) bool {
+	if isGrep(reader) {
+		return mentions(reader, quietOption) || !mentions(reader, invertOption)
+	}
+	return calls(reader, "awk", "jq") && mentions(reader, setsStatus) || calls(reader, "jq") && mentions(reader, statusOption)
+}
+
+// pipeline returns the commands of a pipeline, or else the statement itself.
+func pipeline(stmt *syntax.Stmt) []*syntax.Stmt {
+	if cmd, ok := stmt.Cmd.(*syntax.BinaryCmd); ok && isPipe(cmd) {
+		return append(pipeline(cmd.X), pipeline(cmd.Y)...)
+	}
+	return []*syntax.Stmt{stmt}
+}
+
+// isProbe reports whether a substitution asks for something that may well not be there: it begins with a command that looks things up,
+// or with one whose errors it discards.
+func (s substitution) isProbe() bool {
+	first := pipeline(s.stmts[len(s.stmts)-1])[0]
+	discardsErrors := func(r *syntax.Redirect) bool { return r.N != nil && r.N.Value == "2" && r.Word.Lit() == "/dev/null" }
+	return slices.ContainsFunc(first.Redirs, discardsErrors) ||
+		calls(first, "command", "which", "type", "ls", "cat", "find", "stat", "readlink", "pgrep", "pidof", "printenv", "getent", "id", "git", "diff", "cmp")
 }
