@@ -1210,8 +1210,10 @@ type GetServiceResponse struct {
 	BranchReadMsAgo *int64 `protobuf:"varint,8,opt,name=branch_read_ms_ago,json=branchReadMsAgo,proto3,oneof" json:"branch_read_ms_ago,omitempty"`
 	// If it was asked for: the ids of the known commits that are on the branch, oldest first. Each contains the one before.
 	Branch []string `protobuf:"bytes,9,rep,name=branch,proto3" json:"branch,omitempty"`
-	// With branch: the ids of the known commits that a force push has taken off it.
+	// The ids of the known commits that a force push has taken off the branch.
 	Dropped []string `protobuf:"bytes,660,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	// The service file has named another branch since head was seen.
+	HeadOfOtherBranch bool `protobuf:"varint,930,opt,name=head_of_other_branch,json=headOfOtherBranch,proto3" json:"head_of_other_branch,omitempty"`
 	// The changes that operators hold, whether or not they are still on the branch.
 	Held []*Change `protobuf:"bytes,760,rep,name=held,proto3" json:"held,omitempty"`
 	// Rises with every apply that changes the service.
@@ -1345,6 +1347,13 @@ func (x *GetServiceResponse) GetDropped() []string {
 		return x.Dropped
 	}
 	return nil
+}
+
+func (x *GetServiceResponse) GetHeadOfOtherBranch() bool {
+	if x != nil {
+		return x.HeadOfOtherBranch
+	}
+	return false
 }
 
 func (x *GetServiceResponse) GetHeld() []*Change {
@@ -6910,7 +6919,9 @@ type ObserveCommitsRequest struct {
 	Rewritten bool   `protobuf:"varint,4,opt,name=rewritten,proto3" json:"rewritten,omitempty"`
 	Fork      string `protobuf:"bytes,5,opt,name=fork,proto3" json:"fork,omitempty"`
 	// The branch has further commits, which did not fit into this request.
-	Partial       bool `protobuf:"varint,760,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,760,opt,name=partial,proto3" json:"partial,omitempty"`
+	// There are no commits to report: the repository shows a tip that lacks `after`, and a replica may be behind.
+	Doubted       bool `protobuf:"varint,761,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6983,6 +6994,13 @@ func (x *ObserveCommitsRequest) GetFork() string {
 func (x *ObserveCommitsRequest) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *ObserveCommitsRequest) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
 	}
 	return false
 }
@@ -7993,7 +8011,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\x9b\x06\n" +
+	"withBranch\"\xcd\x06\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -8008,7 +8026,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05bases\x18\a \x03(\tR\x05bases\x120\n" +
 	"\x12branch_read_ms_ago\x18\b \x01(\x03H\x00R\x0fbranchReadMsAgo\x88\x01\x01\x12\x16\n" +
 	"\x06branch\x18\t \x03(\tR\x06branch\x12\x19\n" +
-	"\adropped\x18\x94\x05 \x03(\tR\adropped\x12)\n" +
+	"\adropped\x18\x94\x05 \x03(\tR\adropped\x120\n" +
+	"\x14head_of_other_branch\x18\xa2\a \x01(\bR\x11headOfOtherBranch\x12)\n" +
 	"\x04held\x18\xf8\x05 \x03(\v2\x14.fleetwave.v1.ChangeR\x04held\x12\"\n" +
 	"\ffile_version\x18\xa8\x05 \x01(\rR\vfileVersion\x12A\n" +
 	"\x10earlier_releases\x18\xc4\x04 \x03(\v2\x15.fleetwave.v1.ReleaseR\x0fearlierReleases\x12 \n" +
@@ -8524,14 +8543,15 @@ const file_control_proto_rawDesc = "" +
 	"\tproof_key\x18\x02 \x01(\fR\bproofKey\x121\n" +
 	"\vmember_list\x18\x03 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\"\x0e\n" +
 	"\fLeaveRequest\"\x12\n" +
-	"\x10GetRosterRequest\"\xc4\x01\n" +
+	"\x10GetRosterRequest\"\xdf\x01\n" +
 	"\x15ObserveCommitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12.\n" +
 	"\acommits\x18\x03 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\x12\x1c\n" +
 	"\trewritten\x18\x04 \x01(\bR\trewritten\x12\x12\n" +
 	"\x04fork\x18\x05 \x01(\tR\x04fork\x12\x19\n" +
-	"\apartial\x18\xf8\x05 \x01(\bR\apartial\"\xa3\x05\n" +
+	"\apartial\x18\xf8\x05 \x01(\bR\apartial\x12\x19\n" +
+	"\adoubted\x18\xf9\x05 \x01(\bR\adoubted\"\xa3\x05\n" +
 	"\x12ClaimCommitRequest\x12P\n" +
 	"\n" +
 	"unreadable\x18\x01 \x03(\v20.fleetwave.v1.ClaimCommitRequest.UnreadableEntryR\n" +

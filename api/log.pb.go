@@ -3105,6 +3105,10 @@ type ServiceRecord struct {
 	EndedIndex uint64 `protobuf:"varint,16,opt,name=ended_index,json=endedIndex,proto3" json:"ended_index,omitempty"`
 	// The epoch of the last goal that came from a rollback, or from hosts' turns to follow one.
 	RollbackEpoch uint64 `protobuf:"varint,317,opt,name=rollback_epoch,json=rollbackEpoch,proto3" json:"rollback_epoch,omitempty"`
+	// The service file has named another branch since the head was seen. That is an order to drop the commits which it lacks.
+	HeadOfOtherBranch bool `protobuf:"varint,930,opt,name=head_of_other_branch,json=headOfOtherBranch,proto3" json:"head_of_other_branch,omitempty"`
+	// The fleet time at which a builder found the head missing from the branch, unless one has seen it there since.
+	HeadDoubtedMs int64 `protobuf:"varint,931,opt,name=head_doubted_ms,json=headDoubtedMs,proto3" json:"head_doubted_ms,omitempty"`
 	// The entry that accepted the newest rollout.
 	AcceptedIndex uint64 `protobuf:"varint,740,opt,name=accepted_index,json=acceptedIndex,proto3" json:"accepted_index,omitempty"`
 	// The service was created after a restore or an overrule, and has had no rollout. Hosts may run it under a lost goal, so it gives out none.
@@ -3259,6 +3263,20 @@ func (x *ServiceRecord) GetEndedIndex() uint64 {
 func (x *ServiceRecord) GetRollbackEpoch() uint64 {
 	if x != nil {
 		return x.RollbackEpoch
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetHeadOfOtherBranch() bool {
+	if x != nil {
+		return x.HeadOfOtherBranch
+	}
+	return false
+}
+
+func (x *ServiceRecord) GetHeadDoubtedMs() int64 {
+	if x != nil {
+		return x.HeadDoubtedMs
 	}
 	return 0
 }
@@ -5500,7 +5518,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xc0\x12\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x9b\x13\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -5508,7 +5526,9 @@ const file_log_proto_rawDesc = "" +
 	"\rchanged_index\x18\x03 \x01(\x04R\fchangedIndex\x12\x1f\n" +
 	"\vended_index\x18\x10 \x01(\x04R\n" +
 	"endedIndex\x12&\n" +
-	"\x0erollback_epoch\x18\xbd\x02 \x01(\x04R\rrollbackEpoch\x12&\n" +
+	"\x0erollback_epoch\x18\xbd\x02 \x01(\x04R\rrollbackEpoch\x120\n" +
+	"\x14head_of_other_branch\x18\xa2\a \x01(\bR\x11headOfOtherBranch\x12'\n" +
+	"\x0fhead_doubted_ms\x18\xa3\a \x01(\x03R\rheadDoubtedMs\x12&\n" +
 	"\x0eaccepted_index\x18\xe4\x05 \x01(\x04R\racceptedIndex\x12-\n" +
 	"\x12may_run_unrecorded\x18\xe5\x05 \x01(\bR\x10mayRunUnrecorded\x120\n" +
 	"\x13provisional_endings\x18\xa4\x03 \x03(\tR\x12provisionalEndings\x12%\n" +
