@@ -183,9 +183,7 @@ func (n *Node) standing() *api.Standing {
 		Stuck: n.disk.writeError() != nil, OpenIntent: n.disk.openIntent()}
 	s.Clock, _ = n.bounds.read()
 	s.StateVersion, s.CannotLead = n.stateVersion, n.mayLead() != nil
-	if n.connected != nil {
-		s.Links = n.connected()
-	}
+	s.Links = n.Links()
 	if r := n.replica.Load(); r != nil {
 		s.Voters, s.Learners = r.members()
 		s.Running, s.Sound, s.Led = true, !r.behind(), r.leader() != ""

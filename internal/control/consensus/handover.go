@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,7 +18,19 @@ const (
 	headStart = 4 * heartbeatTimeout
 )
 
-// FollowersLinks returns the Config.Links of each other voter that answers, and that could take over as leader.
+// Links returns those of Config.Links that a leader could use. It marks a store over a connection that it opens itself, so one that
+// it cannot call does not count.
+func (n *Node) Links() []string {
+	if n.connected == nil {
+		return nil
+	}
+	stores := names(n.id.MemberList(), api.Role_ROLE_STORE)
+	return slices.DeleteFunc(slices.Clone(n.connected()), func(name string) bool {
+		return slices.Contains(stores, name) && !n.link(name, wire.Guard).Connected()
+	})
+}
+
+// FollowersLinks returns the Links of each other voter that answers, and that could take over as leader.
 func (t *Term) FollowersLinks(ctx context.Context) map[string][]string {
 	links := map[string][]string{}
 	for name, s := range t.followers(ctx) {

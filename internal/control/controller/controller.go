@@ -103,9 +103,11 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 	cfg.Metrics.AddRole(c.measure)
 	server.HTTP(c.handler())
 	links := server.Stream(wire.LeaderLink, api.Role_ROLE_RELAY, api.Role_ROLE_STORE)
+	detours := server.Stream(wire.Detour, api.Role_ROLE_RELAY, api.Role_ROLE_STORE)
 
 	var running sync.WaitGroup
 	running.Go(func() { c.acceptLinks(ctx, links) })
+	running.Go(func() { c.acceptDetours(ctx, detours) })
 	running.Go(func() { c.syncWithLeader(ctx) })
 	running.Go(func() {
 		for elected := range c.raft.Terms() {
@@ -115,6 +117,7 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 	<-ctx.Done()
 	err = c.raft.Close()
 	links.Close()
+	detours.Close()
 	running.Wait()
 	return err
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // Raft elects a leader by the controllers' links to each other alone. One that has lost its relays or its stores would keep leading,
-// and nothing that it decided would reach a host. So a leader makes way for a follower that reaches more.
+// with no store to mark, and every goal taking a detour. So a leader makes way for a follower that reaches more.
 
 const (
 	compareReachEvery = time.Second
@@ -24,21 +24,25 @@ const (
 	calmAfter   = 3 * maxPatience
 )
 
-// linked counts the connections from each relay and store. A new one can overlap the one that it replaces.
+// linked has the greeting of each relay and store that reaches this controller without a detour. Each has one connection at a time.
 type linked struct {
 	mu     sync.Mutex
-	byName map[string]int
+	byName map[string]*api.Greeting
 }
 
-func (l *linked) add(name string, n int) {
+func (l *linked) add(name string, greeting *api.Greeting) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.byName == nil {
-		l.byName = map[string]int{}
+		l.byName = map[string]*api.Greeting{}
 	}
-	if l.byName[name] += n; l.byName[name] == 0 {
-		delete(l.byName, name)
-	}
+	l.byName[name] = greeting
+}
+
+func (l *linked) remove(name string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.byName, name)
 }
 
 func (l *linked) names() []string {
@@ -89,7 +93,7 @@ func (t *term) keepComparingReach() {
 	t.handovers.since = time.Time{}
 	for wait.Sleep(t.ctx, compareReachEvery) {
 		followers, memberList := t.raft.FollowersLinks(t.ctx), t.Identity.MemberList()
-		own := t.linked.names()
+		own := t.controller.raft.Links()
 		best, most := "", reach(memberList, own)
 		for name, links := range followers {
 			if theirs := reach(memberList, links); slices.Compare(theirs, most) > 0 {

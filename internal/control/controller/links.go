@@ -34,9 +34,34 @@ func (l *link) Wake()              { wait.Nudge(l.wake) }
 func (l *link) Close(reason error) { l.hangUp(reason) }
 
 func (c *controller) acceptLinks(ctx context.Context, listener *wire.Listener) {
+	serveOneEach(listener, func(conn *wire.Conn) {
+		if err := c.serveLink(ctx, conn); errors.Is(err, leaderdriver.ErrBadSummary) {
+			c.Log.Warn("disconnected a relay", "relay", conn.Peer().Name, "err", err)
+		} else {
+			c.Log.Debug("a link ended", "peer", conn.Peer().Name, "err", err)
+		}
+	})
+}
+
+// acceptDetours connects relays and stores to the leader, if they cannot reach it themselves.
+func (c *controller) acceptDetours(ctx context.Context, listener *wire.Listener) {
+	serveOneEach(listener, func(conn *wire.Conn) { wire.Carry(ctx, conn, c.addressIfLeading) })
+}
+
+func (c *controller) addressIfLeading(name string) string {
+	for _, n := range c.Identity.Servers(api.Role_ROLE_CONTROLLER) {
+		if n.Name == name && name == c.raft.Status().Leader {
+			return n.Address
+		}
+	}
+	return ""
+}
+
+// serveOneEach gives each peer one connection, which is read only once its last has ended. That bounds the messages that it can have in
+// memory here.
+func serveOneEach(listener *wire.Listener, serve func(*wire.Conn)) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	// Each peer gets one connection, which is read only once its last has ended. That bounds the messages that it can have in memory here.
 	type served struct {
 		conn  *wire.Conn
 		ended chan struct{}
@@ -58,11 +83,7 @@ func (c *controller) acceptLinks(ctx context.Context, listener *wire.Listener) {
 			if old != nil {
 				<-old.ended
 			}
-			if err := c.serveLink(ctx, conn); errors.Is(err, leaderdriver.ErrBadSummary) {
-				c.Log.Warn("disconnected a relay", "relay", peer, "err", err)
-			} else {
-				c.Log.Debug("a link ended", "peer", peer, "err", err)
-			}
+			serve(conn)
 		})
 	}
 }
@@ -83,8 +104,10 @@ func (c *controller) serveLink(ctx context.Context, conn *wire.Conn) error {
 	}
 	l.offer = c.readOffer(conn.Peer(), greeting.GetMemberList())
 
-	c.linked.add(conn.Peer().Name, 1)
-	defer c.linked.add(conn.Peer().Name, -1)
+	if !greeting.GetByDetour() {
+		c.linked.add(conn.Peer().Name, greeting)
+		defer c.linked.remove(conn.Peer().Name)
+	}
 
 	var receiving sync.WaitGroup
 	if o := l.offer; o != nil {

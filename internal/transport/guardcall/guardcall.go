@@ -83,6 +83,9 @@ func (client *Client) Keep(ctx context.Context, id *identity.Identity, dial Dial
 	}
 }
 
+// Connected reports whether a call could be made now.
+func (client *Client) Connected() bool { return client != nil && client.session.Load() != nil }
+
 // Start queues a call. Calls arrive in the order in which they were queued.
 func (client *Client) Start(ctx context.Context, call *api.GuardCall) (*PendingCall, error) {
 	if client == nil {

@@ -1,7 +1,8 @@
 // Package uplink keeps a relay or a store connected to whichever controller leads.
 //
 // It holds a connection to every controller at all times, and a controller announces itself on it when it starts to
-// lead. So after an election no node has to search for the leader or wait for a handshake.
+// lead. So after an election no node has to search for the leader or wait for a handshake. A node that cannot reach the
+// leader connects to it by way of another controller.
 package uplink
 
 import (
@@ -39,6 +40,7 @@ type Config struct {
 	// offered is the member list that greetings carry. It changes only when a leader that has been greeted sends another. So a
 	// restored controller hears what this node knew before, even if its own list has arrived sooner, on a witness's connection.
 	offered *atomic.Pointer[api.Signed]
+	routes  *routes
 }
 
 // A Session is one controller's term as leader, as seen over one connection.
@@ -65,7 +67,7 @@ type Handler func(context.Context, *Session) error
 // yet, so sessions can overlap: the higher term is the one to believe.
 func Run(ctx context.Context, cfg Config, handle Handler) error {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	cfg.offered = new(atomic.Pointer[api.Signed])
+	cfg.offered, cfg.routes = new(atomic.Pointer[api.Signed]), &routes{detouring: wait.NewMutex()}
 	cfg.offered.Store(cfg.Identity.SignedMemberList())
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -101,10 +103,11 @@ func keep(ctx context.Context, cfg Config, controller *api.Node, handle Handler)
 	for {
 		l := &link{cfg: cfg, controller: controller}
 		err := l.run(ctx, handle)
+		heard := l.received || tryDetours(ctx, cfg, controller, handle)
 		if ctx.Err() != nil {
 			return
 		}
-		if l.received {
+		if heard {
 			pause, warned = minRedial, false
 		}
 		if !warned {
@@ -118,26 +121,57 @@ func keep(ctx context.Context, cfg Config, controller *api.Node, handle Handler)
 	}
 }
 
+// tryDetours runs a link by way of the first controller that will carry it, and reports whether there was one.
+func tryDetours(ctx context.Context, cfg Config, controller *api.Node, handle Handler) (heard bool) {
+	if len(cfg.routes.detours()) == 0 {
+		return false
+	}
+	turn, cancel := context.WithTimeout(ctx, fleet.LinkTimeout)
+	defer cancel()
+	if cfg.routes.detouring.Lock(turn) != nil {
+		return false
+	}
+	defer cfg.routes.detouring.Unlock()
+	for _, via := range cfg.routes.detours() {
+		l := &link{cfg: cfg, controller: controller, via: via}
+		err := l.run(ctx, handle)
+		if l.received {
+			return true
+		}
+		cfg.Log.Debug("no detour to a controller", "controller", controller.Name, "err", err)
+	}
+	return false
+}
+
 // A link is one connection to one controller.
 type link struct {
 	cfg        Config
 	controller *api.Node
+	via        *api.Node // nil unless it is a detour
 	conn       *wire.Conn
 	hangUp     context.CancelCauseFunc
 	received   bool
+	leads      atomic.Bool // the controller has said so
 	sending    sync.Mutex
 	// nextHeartbeat is nil while heartbeats are empty.
 	nextHeartbeat atomic.Pointer[func() *api.ToLeader]
 }
 
+func (l *link) dial(ctx context.Context) (*wire.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, fleet.LinkTimeout)
+	defer cancel()
+	if l.via != nil {
+		return wire.DialBy(ctx, l.cfg.Identity, l.via, l.controller, wire.LeaderLink)
+	}
+	return wire.Dial(ctx, l.cfg.Identity, l.controller, wire.LeaderLink)
+}
+
 // run dials the controller, waits for it to lead, and runs the session. It returns why the connection ended.
 func (l *link) run(ctx context.Context, handle Handler) (err error) {
-	dialling, cancel := context.WithTimeout(ctx, fleet.LinkTimeout)
-	l.conn, err = wire.Dial(dialling, l.cfg.Identity, l.controller, wire.LeaderLink)
-	cancel()
-	if err != nil {
+	if l.conn, err = l.dial(ctx); err != nil {
 		return err
 	}
+	defer l.cfg.routes.remove(l)
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, l.hangUp = context.WithCancelCause(ctx)
@@ -146,7 +180,7 @@ func (l *link) run(ctx context.Context, handle Handler) (err error) {
 		l.conn.Close()
 	})
 	greeting := l.greeting()
-	greeting.MemberList = l.cfg.offered.Load()
+	greeting.MemberList, greeting.ByDetour = l.cfg.offered.Load(), l.via != nil
 	if err := l.send(&api.ToLeader{Greeting: greeting}); err != nil {
 		return err
 	}
@@ -155,19 +189,23 @@ func (l *link) run(ctx context.Context, handle Handler) (err error) {
 
 	messages := make(chan *api.FromLeader)
 	defer close(messages)
-	var term uint64
+	term, began := uint64(0), time.Now()
 	for ctx.Err() == nil {
 		m, err := l.receive()
 		switch {
 		case err != nil:
 			l.hangUp(err)
 			continue
+		case term == 0 && m.Term == 0 && l.via != nil && time.Since(began) > fleet.LinkTimeout:
+			l.hangUp(errors.New("it does not lead")) // The detour may be needed for the one that does.
+			continue
 		case term == 0 && m.Term == 0:
 			continue
 		case term == 0:
 			term = m.Term
 			close(leading)
-			l.cfg.Log.Info("following a leader", "controller", l.controller.Name, "term", term)
+			l.leads.Store(true)
+			l.cfg.Log.Info("following a leader", "controller", l.controller.Name, "term", term, "detour", l.via != nil)
 			session := &Session{Controller: l.controller, Term: term, Messages: messages, link: l}
 			running.Go(func() { l.hangUp(cmp.Or(handle(ctx, session), errors.New("this side ended the session"))) })
 		case m.Term != term:
@@ -226,7 +264,10 @@ func (l *link) receive() (*api.FromLeader, error) {
 	if err := l.conn.Receive(m, fleet.MaxLeaderLinkBytes); err != nil {
 		return nil, fmt.Errorf("listening to %s: %w", l.controller.Name, err)
 	}
-	l.received = true
+	if !l.received {
+		l.received = true
+		l.cfg.routes.add(l)
+	}
 	if m.MemberList != nil {
 		// A full disk must not cut the node off from its leader.
 		if err := l.cfg.Identity.AdoptMemberList(m.MemberList); err != nil {

@@ -20,6 +20,7 @@ import (
 const (
 	HostLink   = "fleetwave-host/1"
 	LeaderLink = "fleetwave-leader/1"
+	Detour     = "fleetwave-detour/1"
 	Swarm      = "fleetwave-swarm/1"
 	Raft       = "fleetwave-raft/1"
 	Guard      = "fleetwave-guard/1"
@@ -34,20 +35,30 @@ const HandshakeTimeout = fleet.MaxRoundTrip
 //
 // In TLS 1.3 the caller finishes first, so if the other end rejects the caller, it is the first read that says so.
 func Dial(ctx context.Context, id *identity.Identity, to *api.Node, protocol string) (*Conn, error) {
-	conn, err := dial(ctx, id, to.GetAddress(), []string{protocol}, func(peer *api.Node) error {
-		if to.Name != "" && peer.Name != to.Name {
-			return fmt.Errorf("%s answered instead", peer.Name)
-		}
-		return checkRole(peer, []api.Role{to.Role})
-	})
+	conn, err := dial(ctx, id, to.GetAddress(), []string{protocol}, only(to))
 	if err != nil {
 		return nil, fmt.Errorf("connecting to %s %s: %w", fleet.RoleName(to.GetRole()), to.GetName(), err)
 	}
 	return newConn(conn), nil
 }
 
+func only(wanted *api.Node) func(*api.Node) error {
+	return func(peer *api.Node) error {
+		if wanted.Name != "" && peer.Name != wanted.Name {
+			return fmt.Errorf("%s answered instead", peer.Name)
+		}
+		return checkRole(peer, []api.Role{wanted.Role})
+	}
+}
+
 func dial(ctx context.Context, id *identity.Identity, address string, protocols []string,
 	accept func(*api.Node) error) (*tls.Conn, error) {
+	return authenticate(id, protocols, accept, func(config *tls.Config) (*tls.Conn, error) { return handshake(ctx, address, config) })
+}
+
+// authenticate has open make a connection on which this node and an accepted peer prove who they are.
+func authenticate(id *identity.Identity, protocols []string, accept func(*api.Node) error,
+	open func(*tls.Config) (*tls.Conn, error)) (*tls.Conn, error) {
 	var peer *api.Node
 	config := newConfig(protocols)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
@@ -60,7 +71,7 @@ func dial(ctx context.Context, id *identity.Identity, address string, protocols 
 		}
 		return accept(peer)
 	}
-	conn, err := handshake(ctx, address, config)
+	conn, err := open(config)
 	if err != nil {
 		return nil, err
 	}
@@ -73,17 +84,21 @@ func handshake(ctx context.Context, address string, config *tls.Config) (*tls.Co
 	if err != nil {
 		return nil, err
 	}
+	return handshakeOn(ctx, newSocket(tcp), address, config)
+}
+
+func handshakeOn(ctx context.Context, sock *socket, address string, config *tls.Config) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
-	conn := tls.Client(newSocket(tcp), config)
-	err = conn.HandshakeContext(ctx)
+	conn := tls.Client(sock, config)
+	err := conn.HandshakeContext(ctx)
 	if err == nil && conn.ConnectionState().NegotiatedProtocol == "" ||
 		err != nil && strings.Contains(err.Error(), "no application protocol") {
 		err = fmt.Errorf("it does not speak %s: unless it is just starting, compare `fleetwave version` at both ends",
 			config.NextProtos[0])
 	}
 	if err != nil {
-		tcp.Close()
+		sock.Close()
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
 	return conn, nil
