@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,9 @@ type Config struct {
 	Log *slog.Logger
 	// Links, if set, names the relays and stores that are connected to this controller. See Term.FollowersLinks.
 	Links func() []string
+	// MovedTo, if set, returns the address that a store has given in place of the member list's, or "". Only a leader can change
+	// that list, and there may be none until the store has vouched.
+	MovedTo func(store string) string
 	// Foreign, if set, reports whether a store of the member list belongs to another log, as when this one was founded by mistake.
 	// A leader leaves such a store's mark alone, since that is what tells the controllers to wait for the other log.
 	Foreign func(store *api.Node) bool
@@ -124,6 +128,9 @@ func Open(cfg Config) (*Node, error) {
 		}
 	}
 	dial := func(ctx context.Context, to *api.Node, protocol string) (guardcall.Conn, error) {
+		if cfg.MovedTo != nil {
+			to = &api.Node{Name: to.Name, Role: to.Role, Address: cmp.Or(cfg.MovedTo(to.Name), to.Address)}
+		}
 		return wire.Dial(ctx, cfg.Identity, to, protocol)
 	}
 	n, err := newNode(cfg, d, dial, standard)

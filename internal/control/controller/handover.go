@@ -45,6 +45,13 @@ func (l *linked) remove(name string) {
 	delete(l.byName, name)
 }
 
+// movedTo is consensus.Config.MovedTo.
+func (l *linked) movedTo(name string) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.byName[name].GetMovedTo()
+}
+
 func (l *linked) names() []string {
 	l.mu.Lock()
 	defer l.mu.Unlock()

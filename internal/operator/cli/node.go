@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"os"
 	"strings"
 	"unsafe"
@@ -96,6 +97,9 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 		if enrolOnly {
 			return nil
 		}
+		if _, port, err := net.SplitHostPort(n.id.MovedTo()); err == nil {
+			n.listen = cmp.Or(n.listen, ":"+port) // The certificate still has the old port.
+		}
 		n.log = slog.Default().With("node", n.id.Node().Name)
 		n.metrics.Add(measureNode(n.id))
 		go client.KeepRenewed(ctx, n.id)
@@ -180,11 +184,12 @@ func (a *app) loadOrEnrol(ctx context.Context, asked *api.Node, token, listen st
 		if err := fleet.CheckNode(&api.Node{Name: is.Name, Address: asked.Address}); err != nil {
 			return nil, usageError("--advertise: %w", err)
 		}
-		// A node must be able to start while the controllers are down, so this failure is not fatal.
+		// A node must be able to start while the controllers are down, so this failure is not fatal. KeepRenewed tries again.
+		id.Advertise(asked.Address)
 		c := client.New(id)
 		defer c.Close()
 		if err := c.RenewNow(ctx, asked.Address); err != nil {
-			slog.Warn("could not announce the new address: restart to try again", "known as", is.Address, "error", err)
+			slog.Warn("could not announce the new address yet: a running node keeps trying", "known as", is.Address, "error", err)
 		}
 	}
 	return id, nil

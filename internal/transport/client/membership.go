@@ -24,8 +24,10 @@ const (
 	checkExpiryEvery = 10 * time.Minute
 	// memberListEvery is for builders, which have no standing connection to bring them the member list.
 	memberListEvery = 5 * time.Second
-	// After a rotation or an expiry, a failed renewal is repeated sooner. The pause doubles from the first of these to the second.
+	// After a rotation, an expiry or a move, a failed renewal is repeated sooner. The pause doubles from the first of these to the second.
 	firstRenewalPause, maxRenewalPause = time.Second, time.Minute
+	// announceEvery is how often a relay or a store tries to announce a new address. No host can find it meanwhile.
+	announceEvery = 2 * time.Second
 	// memberListWait is how long to wait, after learning of a new root, for the member list that announces it.
 	memberListWait = 100 * time.Millisecond
 )
@@ -92,10 +94,10 @@ func (c *Client) RenewNow(ctx context.Context, address string) error {
 	return c.id.AdoptCredentials(credentials)
 }
 
-// RenewalDue reports whether enough of a certificate's life has passed, or the fleet has newer keys. A session is
-// never renewed.
+// RenewalDue reports whether enough of a certificate's life has passed, the fleet has newer keys, or the node has moved.
+// A session is never renewed.
 func RenewalDue(id *identity.Identity) bool {
-	return id.Node().Session == nil && (id.Superseded() || id.Expires().Sub(clock.Wall()) < identity.RenewBefore)
+	return id.Node().Session == nil && (id.Superseded() || id.MovedTo() != "" || id.Expires().Sub(clock.Wall()) < identity.RenewBefore)
 }
 
 // KeepRenewed renews the certificate whenever that is due, until the context ends. A controller needs nobody's help, so
@@ -129,7 +131,9 @@ func keepRenewed(ctx context.Context, id *identity.Identity, every time.Duration
 			c.Close()
 		}
 		gap := every/2 + rand.N(every)
-		if id.Superseded() || id.Expired() {
+		if id.MovedTo() != "" && role != api.Role_ROLE_HOST {
+			gap = announceEvery
+		} else if id.Superseded() || id.Expired() || id.MovedTo() != "" {
 			gap, retry = retry/2+rand.N(retry), backoff.Doubled(retry, 1, maxRenewalPause)
 		}
 		select {
@@ -155,7 +159,7 @@ func awaitRenewalDelay(ctx context.Context, id *identity.Identity) {
 func (c *Client) renew(ctx context.Context) error {
 	authority := c.id.Authority()
 	if authority == nil || authority.Generation() < c.id.Generation() {
-		return c.RenewNow(ctx, "")
+		return c.RenewNow(ctx, c.id.MovedTo())
 	}
 	credentials, err := authority.Credentials(c.id.Node(), nil)
 	if err != nil {

@@ -32,6 +32,7 @@ type Identity struct {
 	authority  atomic.Pointer[Authority] // nil unless this is a controller
 	holder     atomic.Pointer[holder]
 	memberList atomic.Pointer[memberList]
+	address    atomic.Pointer[string] // as given to Advertise, or nil
 
 	adopting sync.Mutex // orders the changes to the member list
 	saving   sync.Mutex // orders the writes to the folder
@@ -62,6 +63,17 @@ func New(key ed25519.PrivateKey, roots []*x509.Certificate, c *api.Credentials) 
 
 // Node describes this node, as its certificate does.
 func (id *Identity) Node() *api.Node { return id.holder.Load().node }
+
+// Advertise says at which address this node is to be reached from now on.
+func (id *Identity) Advertise(address string) { id.address.Store(&address) }
+
+// MovedTo returns the advertised address until the node has a certificate for it, and otherwise "".
+func (id *Identity) MovedTo() string {
+	if address := id.address.Load(); address != nil && *address != id.Node().Address {
+		return *address
+	}
+	return ""
+}
 
 // ProofKey is what a host proves its health with.
 func (id *Identity) ProofKey() []byte { return id.holder.Load().proofKey }

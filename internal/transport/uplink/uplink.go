@@ -180,7 +180,7 @@ func (l *link) run(ctx context.Context, handle Handler) (err error) {
 		l.conn.Close()
 	})
 	greeting := l.greeting()
-	greeting.MemberList, greeting.ByDetour = l.cfg.offered.Load(), l.via != nil
+	greeting.MemberList, greeting.MovedTo, greeting.ByDetour = l.cfg.offered.Load(), l.cfg.Identity.MovedTo(), l.via != nil
 	if err := l.send(&api.ToLeader{Greeting: greeting}); err != nil {
 		return err
 	}
