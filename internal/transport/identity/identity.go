@@ -170,7 +170,7 @@ func (id *Identity) StillGood(cert *x509.Certificate) error {
 	if err := id.CheckSession(cert); err != nil {
 		return err
 	}
-	if err := inDate(cert); err != nil || id.roots.Load().issuerOf(cert) >= int(id.oldestTrusted()) {
+	if err := inDate(cert, id.today()); err != nil || id.roots.Load().issuerOf(cert) >= int(id.oldestTrusted()) {
 		return err
 	}
 	return fmt.Errorf("the certificate of %s was %w: a node renews it by itself, and an operator with `fleetwave keys`",
@@ -180,8 +180,23 @@ func (id *Identity) StillGood(cert *x509.Certificate) error {
 // ErrOutOfDate means that today is outside a certificate's dates. Its key may still be good.
 var ErrOutOfDate = errors.New("out of date")
 
-func inDate(cert *x509.Certificate) error {
-	if now := clock.Wall(); now.Before(cert.NotBefore) || now.After(cert.NotAfter) {
+// today returns the date by which to judge a peer's certificate. A node whose clock is right has renewed its own in time, so the
+// nodes that bring a rollback to hosts believe their clocks only that far. Otherwise a wrong one would make them refuse every peer.
+// Controllers, which take the orders, go by their clocks alone.
+func (id *Identity) today() time.Time {
+	now, own := clock.Wall(), id.Certificate().Leaf
+	switch role, due := id.Node().Role, own.NotAfter.Add(-RenewBefore); {
+	case role != api.Role_ROLE_HOST && role != api.Role_ROLE_RELAY && role != api.Role_ROLE_STORE:
+	case now.Before(own.NotBefore) || due.Before(own.NotBefore):
+		return own.NotBefore
+	case now.After(due):
+		return due
+	}
+	return now
+}
+
+func inDate(cert *x509.Certificate, now time.Time) error {
+	if now.Before(cert.NotBefore) || now.After(cert.NotAfter) {
 		return fmt.Errorf("the certificate of %s is %w. It is good from %s to %s, and today is %s: correct the clock, renew it, or enrol again",
 			cert.Subject.CommonName, ErrOutOfDate, cert.NotBefore.Format(time.DateOnly), cert.NotAfter.Format(time.DateOnly),
 			now.Format(time.DateOnly))

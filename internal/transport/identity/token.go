@@ -14,6 +14,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 // A Token is all that a node needs to join: where the controllers are, how to know them, and what to tell them.
@@ -92,7 +93,7 @@ func (t Token) VerifyController(chain []*x509.Certificate) ([]*x509.Certificate,
 	if node.Role != api.Role_ROLE_CONTROLLER {
 		return nil, errors.New(node.Name + " is not a controller")
 	}
-	return roots, inDate(chain[0])
+	return roots, inDate(chain[0], clock.Wall())
 }
 
 // Enrolment asks for a certificate for the node and this key. Public keys are no secret, so the request is signed:

@@ -1,0 +1,15 @@
+# CO24: A host whose clock was ten months fast stayed on a barred build
+
+**Found by** a tester (a model), in "core".
+
+**How it showed.** The host took every certificate for expired, counted as cut off, and started the build that had been rolled back.
+
+**Cause.** A peer's dates were judged by the wall clock alone.
+
+**Fix.** A host, relay or store believes its clock only from the start of its own certificate until that is due for renewal. With a right clock it has renewed by then, so nothing changes. With a wrong one it is out by three months at most, and its peers have nine left. A clock that has fallen back to 1970 is covered too.
+
+To check no dates at all was simpler, but would have let a key that lapsed years ago fetch builds. Controllers still go by their clocks, since they renew their own certificates by them.
+
+**Cost.** A node that has been unable to renew for months accepts certificates that lapsed in that time. Revocations hold as before.
+
+**Test.** `TestAHostWithAFastClockAcceptsItsRelay`.
