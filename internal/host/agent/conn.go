@@ -21,7 +21,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
-const memberListTimeout = 2 * time.Second
+// memberListTimeout leaves time to pass over several controllers that do not answer.
+const memberListTimeout = 10 * time.Second
 
 // A relayConn is a hostdriver.Conn over a real socket. One goroutine dials it and then reads from it.
 type relayConn struct {

@@ -24,7 +24,8 @@ type spareConn struct {
 
 func (a *Agent) stepSearch(now time.Duration) (wake time.Duration) {
 	s := &a.search
-	host := reconcile.Situation{Region: a.Identity.Node().Region, Relays: a.link.Preferred}
+	host := reconcile.Situation{Region: a.Identity.Node().Region, Relays: a.link.Preferred,
+		ListVersion: a.Identity.MemberList().GetVersion(), HasLeader: a.link.HasLeader()}
 	if c := a.link.current; c != nil {
 		host.Linked = c.relay.Name
 	}
@@ -39,6 +40,9 @@ func (a *Agent) stepSearch(now time.Duration) (wake time.Duration) {
 			c.Close()
 		}
 		s.spares = nil
+	}
+	if effects.RefreshMemberList {
+		a.Env.RefreshMemberList()
 	}
 	for _, relay := range effects.Dial {
 		if len(s.spares) == 0 {

@@ -14,6 +14,9 @@ const (
 	searchGap, searchSpread = 200 * time.Millisecond, 3 * time.Second
 	// Once this many of a region's relays have responded, the rest are skipped: they are unlikely to have a newer goal.
 	enoughPerRegion = 2
+	// The relays that the host knows may all have been replaced. If none has brought a permit after askControllersAfter, it asks the
+	// controllers for the present ones. Their answer has the rest of fleet.CutOffAfter to arrive.
+	askControllersAfter = 500 * time.Millisecond
 	// searchLife is how long the connections are kept. A host that still needs them then begins again.
 	searchLife = 30 * time.Second
 )
@@ -43,6 +46,10 @@ type Search struct {
 	nextAt  time.Duration // when to dial the next
 	visits  []*visit
 	done    bool
+	// known has the name and address of the relays that have been put in untried, as of this version of the member list.
+	known            map[string]bool
+	listVersion      uint64
+	askedControllers bool
 }
 
 // A visit is the attempt to reach one relay.
@@ -60,6 +67,10 @@ type Situation struct {
 	Region, Linked string
 	// Relays returns every relay, in the host's order of preference.
 	Relays func() []*api.Node
+	// ListVersion is that of the member list which has those relays.
+	ListVersion uint64
+	// HasLeader says that the linked relay hears a leader, and so passes on the newest member list.
+	HasLeader bool
 }
 
 // SearchEffects are what a Step asks of the driver, in this order.
@@ -68,6 +79,8 @@ type SearchEffects struct {
 	HangUp bool
 	// Dial opens a spare connection to each. Report on it with Progressed, Spoke and Finished.
 	Dial []*api.Node
+	// RefreshMemberList asks the controllers whether there are other relays.
+	RefreshMemberList bool
 	// Wake is when to step again if nothing happens first. Zero means never.
 	Wake time.Duration
 }
@@ -78,15 +91,22 @@ func (s *Search) Step(now time.Duration, host Situation) (out SearchEffects) {
 		*s, out.HangUp = Search{}, true
 	}
 	if !s.running && host.Need == NeedsMoreRelays {
-		relays := interleaveRegions(host.Relays(), host.Region)
-		gap := min(searchGap, searchSpread/time.Duration(max(len(relays), 1)))
-		*s = Search{running: true, began: now, untried: relays, gap: gap}
+		*s = Search{running: true, began: now, known: map[string]bool{}}
+		s.addRelays(host)
 	}
 	if !s.running {
 		return out
 	}
+	if host.ListVersion != s.listVersion {
+		s.addRelays(host)
+	}
 
 	out.Wake = s.began + searchLife
+	if askAt := s.began + askControllersAfter; now < askAt {
+		out.Wake = askAt
+	} else if host.Need == NeedsMoreRelays && !host.HasLeader && !s.askedControllers {
+		s.askedControllers, out.RefreshMemberList = true, true
+	}
 	for host.Need == NeedsMoreRelays && len(s.untried) > 0 {
 		if now < s.nextAt {
 			out.Wake = min(out.Wake, s.nextAt)
@@ -109,6 +129,21 @@ func (s *Search) Step(now time.Duration, host Situation) (out SearchEffects) {
 	}
 	s.done = s.done || len(s.untried) == 0 && !awaited
 	return out
+}
+
+// addRelays puts the relays that are new to the search, or that have moved, first in line.
+func (s *Search) addRelays(host Situation) {
+	var added []*api.Node
+	for _, relay := range interleaveRegions(host.Relays(), host.Region) {
+		if key := relay.Name + " " + relay.Address; !s.known[key] {
+			s.known[key], added = true, append(added, relay)
+			s.visits = slices.DeleteFunc(s.visits, func(v *visit) bool { return v.relay.Name == relay.Name })
+			s.untried = slices.DeleteFunc(s.untried, func(old *api.Node) bool { return old.Name == relay.Name })
+		}
+	}
+	s.untried, s.listVersion = append(added, s.untried...), host.ListVersion
+	s.gap = min(searchGap, searchSpread/time.Duration(max(len(s.known), 1)))
+	s.done = s.done && len(added) == 0
 }
 
 // Done reports whether, as of the last step, every relay has had its chance.
