@@ -192,7 +192,8 @@ func decideBoot(e evidence) bootDecision {
 		return wait("the others go on without this controller, which must hear from %s", list(absent))
 	default:
 		why := e.whyWitnessesCannotVouch(stores)
-		if why == "" && newest.OpenIntent {
+		// The only controller of a fleet shows no ending under an intent until that is durable, so the marks cover it.
+		if single := alone && len(names(e.memberList, api.Role_ROLE_CONTROLLER)) == 1; why == "" && newest.OpenIntent && !single {
 			why = "they cannot tell how a rollout ended that was about to succeed"
 		}
 		// Within an era no committed entry is lost, so a later log is at least as long as the marked one.

@@ -120,6 +120,12 @@ func (d *durability) stuckPastDeadline(r *api.Rollout) bool {
 	if !d.stuck() || r.GetEnding() == nil || d.state.Provisional(r) || d.state.AcceptedAfter(r, d.durableIndex) {
 		return false
 	}
+	// A single controller has no other whose disk an intent could wait for. So it can lose any ending that it would not repeat.
+	if d.state.HasOneController() && r.Ending.Cause != api.Cause_CAUSE_UNCONFIRMED {
+		if svc, err := d.state.Service(r.Service); err != nil || svc.EndedIndex > d.durableIndex {
+			return false
+		}
+	}
 	if w := r.Withdrawal; w != nil && fleet.Millis(w.Committed.GetFleetMs()) <= max(d.advancedAt, d.began) {
 		return false
 	}

@@ -9,7 +9,10 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-func (s *State) hasOneController() bool {
+func (s *State) hasOneController() bool { return s.HasOneController() }
+
+// HasOneController reports whether the member list has exactly one.
+func (s *State) HasOneController() bool {
 	count := 0
 	for _, n := range s.data.MemberList.Servers {
 		if n.Role == api.Role_ROLE_CONTROLLER {
