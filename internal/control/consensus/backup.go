@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/hashicorp/raft"
 
@@ -99,7 +100,9 @@ func parseBackup(backup, fleet []byte) (at position, state []byte, err error) {
 //
 // The new log begins in an era beyond afterTerm and every known term. So it outranks all surviving logs and marks,
 // which need not be erased, and its first term reports LostEntries.
-func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err error) {
+//
+// storesDown names the stores that the operator knows not to be running.
+func (n *Node) Restore(backup []byte, afterTerm uint64, storesDown ...string) (voters []string, err error) {
 	var from position
 	var state []byte
 	if backup != nil {
@@ -112,6 +115,12 @@ func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err er
 	}
 	errLed := errors.New("the controllers have a leader, and a restore would undo what it has decided: " +
 		"to go back all the same, stop them all and empty their data folders first")
+	if n.Status().Leader != "" {
+		return nil, errLed
+	}
+	if err := n.checkNoOtherMajority(storesDown); err != nil {
+		return nil, err
+	}
 	if r := n.replica.Load(); r != nil {
 		if r.leader() != "" {
 			return nil, errLed
@@ -142,6 +151,49 @@ func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err er
 		err = errors.New("this controller has been vouched for, so a majority is up and nothing needs restoring")
 	}
 	return voters, err
+}
+
+// checkNoOtherMajority returns an error if the controllers that do not answer may only be cut off, and be running the fleet. A leader
+// marks every store that it reaches, so the stores can tell.
+func (n *Node) checkNoOtherMajority(storesDown []string) error {
+	before := n.probe(n.ctx, nil, api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
+	if before.silentMajority() == nil {
+		return nil
+	}
+	wait.Sleep(n.ctx, 3*remarkEvery)
+	after := n.probe(n.ctx, nil, api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
+	others := after.silentMajority()
+	var unknown []string
+	for _, store := range names(after.memberList, api.Role_ROLE_STORE) {
+		first, answeredFirst := before.stores[store]
+		switch last, answers := after.stores[store]; {
+		case others == nil:
+		case !answers && !slices.Contains(storesDown, store):
+			unknown = append(unknown, store)
+		case answeredFirst && last.MarksReceived > first.MarksReceived:
+			return fmt.Errorf("store %s still hears from a leader, so %s are only cut off from here, and a restore would make two fleets: "+
+				"mend the network, or stop them first", store, list(others))
+		}
+	}
+	if len(unknown) > 0 {
+		return fmt.Errorf("%s gave no answer, and nor did %s. If they are only cut off from here, they are running the fleet, and a restore "+
+			"would make a second one: start those stores or, if you know that they are down, add --stores-down %s",
+			list(others), list(unknown), strings.Join(unknown, ","))
+	}
+	return nil
+}
+
+// silentMajority returns the voters that gave no answer, if they are a majority.
+func (e evidence) silentMajority() []string {
+	newest, _ := e.newest()
+	voters := newest.Voters
+	if len(voters) == 0 {
+		voters = names(e.memberList, api.Role_ROLE_CONTROLLER)
+	}
+	if silent := e.absent(slices.Clone(voters)); len(silent) > len(voters)/2 {
+		return silent
+	}
+	return nil
 }
 
 // writeNewCluster puts a new configuration at the end of the log or, given a state, in place of the log.

@@ -163,6 +163,9 @@ func decideBoot(e evidence) bootDecision {
 		return wait("a store has marked %v, which no controller that answers has: start the one that has it, "+
 			"or restore a backup", v.catchUpTo)
 	}
+	if newest.JustRestored { // The operator has given up whatever the empty ones had.
+		empty = 0
+	}
 	if empty > len(voters)/2 && len(e.stores) < len(stores) {
 		return wait("most controllers have lost their data, so only the stores can tell whether the rest have all of it, " +
 			"and not every store answers")

@@ -187,6 +187,7 @@ func (n *Node) standing() *api.Standing {
 	if r := n.replica.Load(); r != nil {
 		s.Voters, s.Learners = r.members()
 		s.Running, s.Sound, s.Led = true, !r.behind(), r.leader() != ""
+		s.JustRestored = r.restored && last == r.catchUpTo
 	} else {
 		s.Voters, s.Learners = split(*n.configuration.Load())
 	}

@@ -89,7 +89,7 @@ func TestARestoreThatCouldNotAskTheStoresEndsUpBeyondTheirEra(t *testing.T) {
 			w.powerCut(w.controllers...)
 			w.restartOn(w.controllers[0], image{})
 			time.Sleep(ample)
-			must(w.controllers[0].node.Restore(backup, afterTerm))
+			must(w.controllers[0].node.Restore(backup, afterTerm, w.stores[0].name))
 		}
 		restore(10 * maxErasOverruled * eraTerms)
 		w.mustMakeDurable("lost")

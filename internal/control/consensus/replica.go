@@ -48,6 +48,7 @@ type replica struct {
 	// The node may have voted in any term up to bootTerm, and acknowledged any entry up to catchUpTo.
 	bootTerm  uint64
 	catchUpTo position
+	restored  bool        // this run began with a restore, which is the entry at catchUpTo
 	caughtUp  atomic.Bool // the log has reached catchUpTo at some time during this run
 	voting    atomic.Bool // a candidate that has reached catchUpTo has asked for its vote since watch last looked
 	unvouched atomic.Bool // nobody else could vouch for this run, and no loss has been found since
@@ -73,6 +74,7 @@ func (n *Node) startReplica(v bootDecision) (*replica, error) {
 		inbox: make(chan raft.RPC, 1), appending: wait.NewMutex()}
 	r.ctx, r.end = context.WithCancelCause(n.ctx)
 	r.elections.term = r.bootTerm
+	r.restored = v.by == byOperator && v.catchUpTo.term == v.term
 	r.unvouched.Store(v.by == byItself)
 	r.arrivals.note(0, n.boot())
 	store := raftDisk{n.disk, r}

@@ -1,9 +1,11 @@
 package controller
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -115,12 +117,20 @@ func (o *offer) whyNobodyIsServed() string {
 }
 
 // awaitGreetings gives relays and stores time to offer their member lists to a controller that has just started, and knows of none of them.
+// It then checks the caller against the list.
 func (c *controller) awaitGreetings(ctx context.Context) error {
 	if c.Identity.MemberList().GetVersion() == 0 {
 		wait.SleepUnless(ctx, time.Until(c.started.Add(consensus.GreetingGrace)), c.Identity.MemberListChanged())
 	}
 	if c.Identity.Revokes(caller(ctx)) {
 		return fmt.Errorf("the key of %s has been revoked", caller(ctx).Name)
+	}
+	// An old list says nothing of a later key, which may since have been revoked, or forgotten in another restore.
+	who := caller(ctx)
+	listed := slices.ContainsFunc(c.Identity.MemberList().GetAdmins(), func(n *api.Node) bool { return bytes.Equal(n.PublicKey, who.PublicKey) })
+	if enrolled := who.KeySerial != 0; enrolled && !listed {
+		return fmt.Errorf("%s enrolled after this controller last heard of the fleet, so it cannot tell whether that key is still good: "+
+			"start a relay or a store, or give a controller's folder as --identity", who.Name)
 	}
 	return ctx.Err()
 }

@@ -83,8 +83,12 @@ func (control) Backup(ctx context.Context, _ *api.BackupRequest, out *connect.Se
 func (c control) Restore(ctx context.Context, in *connect.ClientStream[api.BackupPart]) (*api.RestoreResponse, error) {
 	var backup []byte
 	var reason string
+	var storesDown []string
 	for in.Receive() {
 		reason = cmp.Or(reason, in.Msg().Reason)
+		if backup == nil {
+			storesDown = append(storesDown, in.Msg().StoresDown...)
+		}
 		backup = append(backup, in.Msg().Data...)
 		if len(backup) > consensus.MaxStateBytes {
 			return nil, wire.Refusal(connect.CodeInvalidArgument,
@@ -105,7 +109,7 @@ func (c control) Restore(ctx context.Context, in *connect.ClientStream[api.Backu
 	return response, c.onRecord(ctx, what, reason, func() (err error) {
 		// Epochs must keep rising. Even if all logs and high-water marks are lost, the member list's version gives a term
 		// that the fleet had reached.
-		response.Voters, err = c.raft.Restore(backup, c.Identity.MemberList().GetVersion()/leaderdriver.SerialsPerTerm)
+		response.Voters, err = c.raft.Restore(backup, c.Identity.MemberList().GetVersion()/leaderdriver.SerialsPerTerm, storesDown...)
 		return err
 	})
 }

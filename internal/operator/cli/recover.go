@@ -68,6 +68,7 @@ func (a *app) restoreCommand() *cobra.Command {
 	var (
 		reason, file string
 		accepted     bool
+		storesDown   []string
 	)
 	c := command("restore CONTROLLER", "Restart the cluster from one controller, after the majority is permanently lost",
 		a.connected(func(ctx context.Context, args []string) error {
@@ -89,7 +90,7 @@ func (a *app) restoreCommand() *cobra.Command {
 					"If the controllers that do not answer are gone for good, add --accept-data-loss", args[0])
 			}
 			a.givesOrder = true
-			restored, err := sendBackup(ctx, a.inEmergency(ctx, controller), reason, backup)
+			restored, err := sendBackup(ctx, a.inEmergency(ctx, controller), &api.BackupPart{Reason: reason, StoresDown: storesDown}, backup)
 			if err != nil {
 				return recoveryError(err, "`fleetwave controllers` shows whether there is a leader")
 			}
@@ -102,6 +103,7 @@ func (a *app) restoreCommand() *cobra.Command {
 		}))
 	reasonFlag(c, &reason)
 	c.Flags().StringVar(&file, "backup", "", "a `file` from fleetwave backup; without one, the controller's own log is used")
+	c.Flags().StringSliceVar(&storesDown, "stores-down", nil, "the `names` of stores that do not answer, and that you know not to be running")
 	c.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead, although confirmed decisions may be lost")
 	return required(c, "reason")
 }
@@ -114,13 +116,13 @@ func recoveryError(err error, howToCheck string) error {
 	return &exitError{ExitUnknown, fmt.Errorf("%s: %s", client.Message(err), howToCheck)}
 }
 
-func sendBackup(ctx context.Context, to *client.Client, reason string, backup []byte) (*api.RestoreResponse, error) {
+func sendBackup(ctx context.Context, to *client.Client, first *api.BackupPart, backup []byte) (*api.RestoreResponse, error) {
 	out, err := to.Restore(ctx)
 	if err != nil {
 		return nil, err
 	}
 	// If a Send fails, CloseAndReceive returns the reason.
-	if out.Send(&api.BackupPart{Reason: reason}) == nil {
+	if out.Send(first) == nil {
 		for data := range slices.Chunk(backup, fleet.BackupPartBytes) {
 			if out.Send(&api.BackupPart{Data: data}) != nil {
 				break

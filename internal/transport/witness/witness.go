@@ -58,6 +58,8 @@ type Testimony struct {
 	Mark  *api.Mark // nil if the witness is new or has lost its disk
 	Fence uint64    // marks from earlier terms are refused
 	Nonce []byte    // a witness with no mark accepts one only with this random value, which proves that the mark is recent
+	// MarksReceived rises for as long as a leader reaches the witness. Nobody has signed it.
+	MarksReceived uint64
 }
 
 // Verify checks the signatures in what a witness has said.
@@ -65,7 +67,7 @@ func Verify(id *identity.Identity, t *api.Testimony) (Testimony, error) {
 	if t == nil {
 		return Testimony{}, errors.New("no testimony")
 	}
-	state, fence := Testimony{Nonce: t.Nonce}, new(api.Mark)
+	state, fence := Testimony{Nonce: t.Nonce, MarksReceived: t.MarksReceived}, new(api.Mark)
 	if t.Fence != nil {
 		if err := id.Recall(t.Fence, fence); err != nil {
 			return Testimony{}, err
@@ -128,7 +130,7 @@ func (w *Witness) answer(ctx context.Context, call *api.GuardCall) (*api.GuardRe
 			return nil, err
 		}
 	}
-	t := &api.Testimony{Mark: w.kept.Mark, Fence: w.kept.Fence}
+	t := &api.Testimony{Mark: w.kept.Mark, Fence: w.kept.Fence, MarksReceived: w.state.MarksReceived}
 	if t.Mark == nil {
 		t.Nonce = w.state.Nonce
 	}
@@ -140,6 +142,9 @@ func (w *Witness) record(signed *api.Signed, nonce []byte) error {
 	mark := new(api.Mark)
 	if err := w.id.Open(signed, mark); err != nil {
 		return err
+	}
+	if mark.Index > 0 {
+		w.state.MarksReceived++
 	}
 	kept, state := &api.Testimony{Mark: w.kept.Mark, Fence: w.kept.Fence}, w.state
 	if mark.Term > state.Fence {
