@@ -2,16 +2,19 @@ package consensus
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
+	"github.com/fleetwave/fleetwave/internal/transport/witness"
 )
 
 // A leader that has lost entries must know how much time has gone with them. So each controller keeps bounds on the leader's
-// clock, in memory, and gives them to any other that asks. One that stays up thereby tells those that reboot.
+// clock, in memory, and gives them to any other that asks. One that stays up thereby tells those that reboot. Stores that
+// stay up can too, but only two together, since one may be stolen.
 //
 // An answer may have taken any time. So the upper bound rises from when it was asked for, and the lower one from when it came.
 // model/deadline.pml checks these rules.
@@ -94,13 +97,43 @@ func (t *Term) ShareClock(clock Clock) {
 }
 
 // Behind returns the least and the most time that this leader's clock lacks because entries have been lost. That is known only
-// if the stores have vouched, and a controller has stayed up since it heard, within boundsLast, from the leader that wrote the last command.
+// if the stores have vouched, and a controller or two stores have stayed up since they heard, within boundsLast, from the leader that
+// wrote the last command.
 func (t *Term) Behind(clock Clock) (least, most time.Duration, known bool) {
-	b, now := t.r.bounds.read()
+	if least, most, known = t.behindBy(t.r.bounds, clock); known {
+		return least, most, true
+	}
+	var leasts, mosts []time.Duration
+	for _, store := range names(t.r.id.MemberList(), api.Role_ROLE_STORE) {
+		if b, ok := t.r.sightings.Load(store); ok {
+			if least, most, known := t.behindBy(b.(*bounds), clock); known {
+				leasts, mosts = append(leasts, least), append(mosts, most)
+			}
+		}
+	}
+	if len(mosts) < 2 {
+		return 0, 0, false
+	}
+	return slices.Min(leasts), slices.Max(mosts), true
+}
+
+func (t *Term) behindBy(told *bounds, clock Clock) (least, most time.Duration, known bool) {
+	b, now := told.read()
 	if !t.ByStores || !areFresh(b) || b.Term != t.lastCommandTerm {
 		return 0, 0, false
 	}
 	return max(0, time.Duration(b.LeastNs)-clock(now)), max(0, time.Duration(b.MostNs)-clock(now)), true
+}
+
+// noteSighting takes what a store has said of a leader's clock, at some moment since asked.
+func (e *resources) noteSighting(store string, s witness.Sighting, asked time.Duration) {
+	b := &bounds{boot: e.boot}
+	b.note(&api.ClockBounds{
+		Term:    s.Bounds.GetTerm(),
+		LeastNs: s.Bounds.GetLeastNs() + int64(s.LeastAge-s.LeastAge/driftParts),
+		MostNs:  s.Bounds.GetMostNs() + int64(s.MostAge+s.MostAge/driftParts),
+	}, asked)
+	e.sightings.Store(store, b)
 }
 
 // SurelyLacks returns the least time that this leader's clock lacks, although no entry has been lost. A controller that restarts

@@ -225,6 +225,7 @@ func (t *Term) keepMarked(ctx context.Context, node *api.Node, memberList *api.M
 	store, witnesses := node.Name, names(memberList, api.Role_ROLE_STORE)
 	defer t.noteRefusal(store, nil)
 	var nonce []byte
+	var lastHeard *api.WitnessTime
 	ours := t.r.foreign == nil
 	for ctx.Err() == nil {
 		committed, _, changed := t.progress()
@@ -233,7 +234,10 @@ func (t *Term) keepMarked(ctx context.Context, node *api.Node, memberList *api.M
 		}
 		if committed > 0 && ours {
 			mark := t.r.sign(&api.Mark{Term: t.Number, Index: committed, Witnesses: witnesses, StoreRetirements: memberList.StoreRetirements})
-			reply, err := t.r.link(store, wire.Guard).Call(ctx, &api.GuardCall{Probe: true, Mark: mark, Nonce: nonce})
+			note := &api.ClockNote{After: lastHeard}
+			note.Bounds, _ = t.r.bounds.read()
+			reply, err := t.r.link(store, wire.Guard).Call(ctx, &api.GuardCall{Probe: true, Mark: mark, Nonce: nonce, ClockNote: note})
+			lastHeard = reply.GetTestimony().GetNow()
 			t.noteRefusal(store, err)
 			state, err := witness.Verify(t.r.id, reply.GetTestimony())
 			switch {

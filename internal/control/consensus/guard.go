@@ -146,6 +146,7 @@ func (n *Node) probe(ctx context.Context, fence *api.Signed, roles ...api.Role) 
 			n.bounds.note(s.Clock, began)
 		} else if t, err := witness.Verify(n.id, a.reply.GetTestimony()); err == nil && a.from.Role == api.Role_ROLE_STORE {
 			e.stores[a.from.Name] = t
+			n.noteSighting(a.from.Name, t.Clock, began)
 			if markOf(e.marked).below(markOf(t.Mark)) {
 				e.marked = t.Mark
 				n.marked.Store(t.Mark)

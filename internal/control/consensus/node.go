@@ -83,6 +83,8 @@ type resources struct {
 	tuning
 	terms  chan *Term
 	bounds *bounds
+	// sightings has, by store, the *bounds that it gave when this node last probed it.
+	sightings sync.Map
 	// foreign is Config.Foreign.
 	foreign func(store *api.Node) bool
 	// These are as in Config.

@@ -174,6 +174,8 @@ func (b *box) boot() *life {
 		store := witness.New(b.id, log, disk.read().testimony, func(t *api.Testimony) error {
 			return disk.write(func(i *image) { i.testimony = t })
 		})
+		booted := time.Now()
+		store.Boot = func() time.Duration { return time.Since(booted) }
 		l.serve = func(c guardcall.Conn, _ string) { store.ServeConn(running, c) }
 		return l
 	}

@@ -199,7 +199,7 @@ func (s *session) send(id uint64, call *api.GuardCall) error {
 			return err
 		}
 	}
-	frame := &api.GuardCall{Id: id, Raft: body, Probe: call.Probe, Mark: call.Mark, Nonce: call.Nonce, Abstain: call.Abstain}
+	frame := &api.GuardCall{Id: id, Raft: body, Probe: call.Probe, Mark: call.Mark, Nonce: call.Nonce, Abstain: call.Abstain, ClockNote: call.ClockNote}
 	frame.MemberListVersion, frame.MemberList = s.gossip.outgoing()
 	return s.conn.Send(frame)
 }

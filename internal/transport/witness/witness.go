@@ -24,6 +24,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 	"github.com/fleetwave/fleetwave/internal/support/checksum"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/guardcall"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
@@ -41,13 +42,17 @@ const slotBytes = 32 << 10
 // controller's disk is old too, and all other controllers with the decision are down. The leader renews the marks twice
 // a second.
 type Witness struct {
+	// Boot is the boot clock. A test may replace it before the first call.
+	Boot func() time.Duration
+
 	id   *identity.Identity
 	log  *slog.Logger
 	save func(*api.Testimony) error
 	// warnings spaces out the lines about a failure to save, which repeats with every mark.
 	warnings rate.Sometimes
 
-	mu    wait.Mutex     // guards kept and state
+	mu    wait.Mutex // guards the rest
+	time  timekeeper
 	kept  *api.Testimony // the signed mark and fence, as saved on disk
 	state Testimony      // the same, parsed
 }
@@ -60,6 +65,7 @@ type Testimony struct {
 	Nonce []byte    // a witness with no mark accepts one only with this random value, which proves that the mark is recent
 	// MarksReceived rises for as long as a leader reaches the witness. Nobody has signed it.
 	MarksReceived uint64
+	Clock         Sighting
 }
 
 // Verify checks the signatures in what a witness has said.
@@ -67,7 +73,7 @@ func Verify(id *identity.Identity, t *api.Testimony) (Testimony, error) {
 	if t == nil {
 		return Testimony{}, errors.New("no testimony")
 	}
-	state, fence := Testimony{Nonce: t.Nonce, MarksReceived: t.MarksReceived}, new(api.Mark)
+	state, fence := Testimony{Nonce: t.Nonce, MarksReceived: t.MarksReceived, Clock: sightingIn(t)}, new(api.Mark)
 	if t.Fence != nil {
 		if err := id.Recall(t.Fence, fence); err != nil {
 			return Testimony{}, err
@@ -107,7 +113,8 @@ func New(id *identity.Identity, log *slog.Logger, kept *api.Testimony, save func
 	}
 	state.Nonce = make([]byte, fleet.NonceBytes)
 	rand.Read(state.Nonce)
-	return &Witness{id: id, log: log, save: save, warnings: rate.Sometimes{Interval: time.Minute}, mu: wait.NewMutex(), kept: kept, state: state}
+	return &Witness{Boot: clock.Boot, id: id, log: log, save: save, warnings: rate.Sometimes{Interval: time.Minute},
+		time: newTimekeeper(), mu: wait.NewMutex(), kept: kept, state: state}
 }
 
 // Serve answers on a wire.Listener for wire.Guard until the context ends. The listener should admit controllers only.
@@ -134,6 +141,7 @@ func (w *Witness) answer(ctx context.Context, call *api.GuardCall) (*api.GuardRe
 	if t.Mark == nil {
 		t.Nonce = w.state.Nonce
 	}
+	w.time.testify(w.Boot(), call.ClockNote, t)
 	return &api.GuardReply{Testimony: t}, nil
 }
 
