@@ -108,6 +108,12 @@ var mayCall = map[string][]api.Role{
 // aboutEveryService are the reads whose answers cannot be narrowed to the services that a caller may view.
 var aboutEveryService = []string{apiconnect.ControlListAuditProcedure, apiconnect.ControlGetAccessProcedure}
 
+// needAFleet are the calls that a log without any past could confirm, to the harm of a fleet that has one. See state.CheckFounded.
+var needAFleet = []string{
+	apiconnect.ControlApplyServiceProcedure, apiconnect.ControlSetAccessProcedure, apiconnect.ControlSetLimitsProcedure,
+	apiconnect.ControlRevokeTokensProcedure, apiconnect.ControlRotateKeysProcedure, apiconnect.ControlBackupProcedure,
+}
+
 // answeredHere are the calls that any controller can answer by itself. They are never forwarded to the leader.
 var answeredHere = []string{
 	apiconnect.ControlDescribeProcedure, apiconnect.ControlOverruleProcedure, apiconnect.ControlRestoreProcedure,
@@ -207,7 +213,9 @@ func (c *controller) authorise(r *http.Request) (who *api.Node, forwarded bool, 
 func (t *term) checkRecord(ctx context.Context, who *api.Node, call string) (denied error) {
 	check := func() bool {
 		if t.past == nil && t.leader.Begun() { // A log that was founded by mistake knows nobody, and serves nobody.
-			denied = t.state.CheckRecord(who)
+			if denied = t.state.CheckRecord(who); denied == nil && slices.Contains(needAFleet, call) {
+				denied = t.state.CheckFounded()
+			}
 		}
 		return true
 	}

@@ -34,6 +34,21 @@ func isServer(role api.Role) bool {
 	return role == api.Role_ROLE_CONTROLLER || role == api.Role_ROLE_RELAY || role == api.Role_ROLE_STORE
 }
 
+// CheckFounded returns an error until an admin has begun to enrol nodes, as every first installation does. Until then the controllers may
+// as well be those of an old fleet, with empty disks and their first identity folders.
+func (s *State) CheckFounded() error {
+	for name, n := range s.byName {
+		if name != firstAdmin && n.Role != api.Role_ROLE_CONTROLLER {
+			return nil
+		}
+	}
+	if len(s.data.Tokens) > 0 {
+		return nil
+	}
+	return reject(Conflict, "the controllers have started with no data, and know of no other node. If this fleet is new, begin with "+
+		"`fleetwave token create`. If it has run before, stop them, and bring back their data folders, or empty those and restore a backup")
+}
+
 func (s *State) enrolAll(enrolments []*api.Enrolment) []Enrolled {
 	results := make([]Enrolled, len(enrolments))
 	for i, e := range enrolments {
