@@ -61,6 +61,9 @@ func migrate(dir string) error {
 		return errors.New("this is not the data folder of a controller of version 0.1.0 or 0.2.0")
 	case exists(aside):
 		return fmt.Errorf("%s is in the way: move it elsewhere", filepath.Join(dir, aside))
+	case isElsewhere(live):
+		return fmt.Errorf("%[1]s is a link or a mount point, so it cannot be replaced, and nothing has been changed: move its files to a "+
+			"plain folder %[1]s, run fleetwave-migrate, and then move the new ones back", filepath.Join(dir, live))
 	}
 	if err := os.RemoveAll(coming); err != nil {
 		return err
@@ -103,6 +106,16 @@ func synced(err error) error {
 		return err
 	}
 	return atomicfile.SyncDir(".")
+}
+
+// isElsewhere reports whether a folder is a link, or is mounted apart from the present one.
+func isElsewhere(folder string) bool {
+	if info, err := os.Lstat(folder); err == nil && !info.IsDir() {
+		return true
+	}
+	// The kernel compares the mounts before it looks for the file, and so also finds a bind mount of the same disk.
+	const none = "no such file"
+	return errors.Is(syscall.Rename(filepath.Join(folder, none), none), syscall.EXDEV)
 }
 
 func exists(name string) bool {
