@@ -163,17 +163,17 @@ func (r *Relay) ToLeader(now time.Duration, l *Leader) *api.ToLeader {
 }
 
 func (r *Relay) summarise(l *Leader) *api.Summary {
-	summary := &api.Summary{}
+	summary, share := &api.Summary{}, r.shareOfTroubles()
 	if l.presentChanged {
 		summary.PresentHosts = fleet.EncodeHosts(r.present)
 	}
 	for _, s := range r.services {
 		if l.changed[s] {
-			summary.Aggregates = append(summary.Aggregates, s.sum.aggregate(s.goal))
+			summary.Aggregates = append(summary.Aggregates, s.sum.aggregate(s.goal, share))
 		}
 	}
 	if l.factsChanged {
-		summary.Aggregates = append(summary.Aggregates, r.hostFacts.aggregate(&api.Goal{}))
+		summary.Aggregates = append(summary.Aggregates, r.hostFacts.aggregate(&api.Goal{}, 1))
 	}
 	l.change, l.presentChanged, l.factsChanged = none, false, false
 	clear(l.changed)

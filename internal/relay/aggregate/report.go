@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -31,6 +32,18 @@ const (
 	maxTroubles         = 1000
 	maxAggregateEntries = 512
 )
+
+// maxTroublesInAll bounds the messages of all services together. With full disks, every host has one for each of its services.
+const maxTroublesInAll = 4096
+
+// shareOfTroubles returns the part of each service's messages that is passed on.
+func (r *Relay) shareOfTroubles() float64 {
+	total := 0
+	for _, s := range r.services {
+		total += min(len(s.sum.troubles), maxTroubles)
+	}
+	return maxTroublesInAll / float64(max(total, maxTroublesInAll))
+}
 
 // MaxFromHostBytes returns the size of the largest message that the relay takes from a host.
 func (r *Relay) MaxFromHostBytes() int {
@@ -203,7 +216,7 @@ func (s sum) addFlows(host *api.Node, flows []*api.Flow, sign int) {
 	}
 }
 
-func (s sum) aggregate(goal *api.Goal) *api.Aggregate {
+func (s sum) aggregate(goal *api.Goal, shareOfTroubles float64) *api.Aggregate {
 	rank := map[string]int{"": -1} // 0 for any other subject
 	for _, r := range fleet.Releases(goal) {
 		rank[r.GetId()], rank[r.GetBuild()], rank[r.GetRollout()] = -1, -1, -1
@@ -234,7 +247,8 @@ func (s sum) aggregate(goal *api.Goal) *api.Aggregate {
 	}
 	if troubled := slices.Sorted(maps.Keys(s.troubles)); len(troubled) > 0 {
 		t.Troubles = map[uint32]string{}
-		for _, number := range troubled[:min(len(troubled), maxTroubles)] {
+		kept := int(math.Ceil(shareOfTroubles * float64(min(len(troubled), maxTroubles))))
+		for _, number := range troubled[:kept] {
 			t.Troubles[number] = s.troubles[number]
 		}
 	}
