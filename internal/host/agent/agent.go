@@ -109,6 +109,7 @@ func Run(ctx context.Context, config Config) error {
 	switch {
 	case lack == nil:
 		defer table.Close()
+		defer keepOwnPortsClaimed(ctx, ports, config)()
 	case !config.TrustPrograms && !inheritsTrust(dir, config):
 		return fmt.Errorf("this host cannot keep services apart: %w. If whoever can deploy any service here may pose as every other, "+
 			"pass --trust-programs instead", lack)

@@ -1,13 +1,21 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/fleetwave/fleetwave/internal/host/portguard"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+const (
+	portsOwner         = ".agent" // No service can have this name.
+	checkOwnPortsEvery = time.Second
 )
 
 // openPortTable returns the table by which programs are kept from each other's ports, and its folder. Otherwise it says what the host lacks.
@@ -41,14 +49,36 @@ func claimOwnPorts(dir string, config Config) (*portguard.Table, error) {
 	filter, err := table.Filter("", nil) // to find out whether the kernel has such filters
 	if err == nil {
 		filter.Close()
-		const owner = ".agent" // No service can have this name.
-		err = table.Claim(owner, portguard.PortsOf(append([]string{config.Listen}, config.AlsoListens...)...), nil)
+		err = table.Claim(portsOwner, ownPorts(config), nil)
 	}
 	if err != nil {
 		table.Close()
 		return nil, err
 	}
 	return table, nil
+}
+
+// keepOwnPortsClaimed enters the agent's ports in the new table that a supervisor makes after the folder has been emptied.
+func keepOwnPortsClaimed(ctx context.Context, dir string, config Config) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for wait.Sleep(ctx, checkOwnPortsEvery) {
+			if !portguard.HasBeenUsed(dir) || portguard.HasLastingClaims(dir, portsOwner) || len(ownPorts(config)) == 0 {
+				continue
+			}
+			if table, err := claimOwnPorts(dir, config); err == nil {
+				table.Close()
+			}
+		}
+	}()
+	return stop
+}
+
+func ownPorts(config Config) []int {
+	if config.Listen == "" {
+		config.Listen = config.Identity.Node().Address
+	}
+	return portguard.PortsOf(append([]string{config.Listen}, config.AlsoListens...)...)
 }
 
 // inheritsTrust reports whether an upgrade has brought this agent to a host that has never kept services apart. Such an agent has the flags
