@@ -1,5 +1,5 @@
 // Package redact keeps the values of secrets out of a program's output. It guards against a program that prints one by
-// accident. It cannot stop one that encodes the value first.
+// accident. It cannot stop one that means to.
 package redact
 
 import (
@@ -23,7 +23,7 @@ type Secrets struct {
 	byFirstByte map[byte][][]byte // each list has the longest first
 }
 
-// Add hides a value, each of its lines, and the forms in which loggers quote it.
+// Add hides a value, each of its lines, and the forms in which loggers quote it and protocols carry it.
 func (s *Secrets) Add(value string) {
 	value = strings.TrimSpace(value)
 	inJSON, _ := json.Marshal(value) // A string always marshals.
@@ -31,7 +31,7 @@ func (s *Secrets) Add(value string) {
 	for _, quoted := range []string{string(inJSON), strconv.Quote(value)} {
 		texts = append(texts, quoted[1:len(quoted)-1])
 	}
-	texts = append(texts, quotedForms(value)...)
+	texts = slices.Concat(texts, quotedForms(value), encodedForms(value))
 	for line := range strings.Lines(value) {
 		if line = strings.TrimSpace(line); len(line) >= minLineBytes {
 			texts = append(texts, line)
