@@ -117,7 +117,7 @@ func (n *Node) fence(ctx context.Context, first bootDecision) bootDecision {
 // probe asks the other nodes in the member list that have one of these roles for their term and last log position. If
 // fence is not nil, each of them first raises its term to the fence's, and then answers.
 func (n *Node) probe(ctx context.Context, fence *api.Signed, roles ...api.Role) evidence {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout+n.lagAmong(names(n.id.MemberList(), api.Role_ROLE_CONTROLLER)))
 	defer cancel()
 	e := evidence{self: n.name, memberList: n.id.MemberList(), stores: map[string]witness.Testimony{},
 		controllers: map[string]*api.Standing{n.name: n.standing()}, marked: n.marked.Load(), whole: n.disk.isWhole(), fleetAge: n.id.FleetAge()}

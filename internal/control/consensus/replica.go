@@ -142,7 +142,7 @@ func (r *replica) watch() error {
 		if !r.behind() && !r.disk.isWhole() {
 			r.disk.setWhole(true)
 		}
-		r.setElectionTimeout(r.elections.timeout(time.Now(), number, r.leader() != ""))
+		r.setElectionTimeout(r.elections.timeout(time.Now(), number, r.leader() != "") + 2*r.lag().Round(electionTimeout))
 		if r.voting.Swap(false) || !r.behind() || r.leader() != "" {
 			lastProgress = time.Now()
 		} else if time.Since(lastProgress) > catchUpTimeout {

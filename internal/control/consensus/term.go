@@ -254,7 +254,7 @@ func (t *Term) Confirm(ctx context.Context) error {
 // poll sends fresh heartbeats, and waits until a majority has acknowledged this term while holding at least this
 // version of the member list. Replies to earlier heartbeats do not count.
 func (t *Term) poll(memberList uint64) error {
-	ctx, cancel := context.WithTimeout(t.ctx, confirmTimeout)
+	ctx, cancel := context.WithTimeout(t.ctx, confirmTimeout+t.r.lag())
 	defer cancel()
 	voters, _ := t.r.members()
 	needed, backed := len(voters)/2+1, make(chan struct{}, len(voters))

@@ -162,7 +162,7 @@ func (r *replica) sendHeartbeat(ctx context.Context, to string, term uint64) (ba
 // one only after an answer, so waiting would leave a distant follower in silence for a whole round trip.
 func (r *replica) heartbeat(to raft.ServerID, term uint64, resp *raft.AppendEntriesResponse) error {
 	go r.sendHeartbeat(r.ctx, string(to), term)
-	if at, ok := r.lastAck.Load(to); !ok || time.Since(at.(time.Time)) > leaderPatience {
+	if at, ok := r.lastAck.Load(to); !ok || time.Since(at.(time.Time)) > leaderPatience+r.lag() {
 		return errors.New("no answer")
 	}
 	*resp = raft.AppendEntriesResponse{Term: term, Success: true}

@@ -68,13 +68,10 @@ type Client struct {
 // Keep connects, and connects again whenever it must, until the context ends.
 func (client *Client) Keep(ctx context.Context, id *identity.Identity, dial Dialer, protocol string) {
 	for pause := minRedialWait; ; pause = backoff.Next(pause, minRedialWait, maxRedialWait) {
-		dialing, cancel := context.WithTimeout(ctx, MaxSilence)
-		c, err := dial(dialing, client.To, protocol)
-		cancel()
-		if err == nil {
-			s := newSession(ctx, c, id)
+		if d := firstToConnect(ctx, func(ctx context.Context) (Conn, error) { return dial(ctx, client.To, protocol) }); d.err == nil {
+			s := newSession(ctx, d.conn, id)
 			client.session.Store(s)
-			s.run()
+			s.run(MaxSilence + d.took)
 			client.session.Store(nil)
 		}
 		if !wait.Sleep(ctx, pause) {
@@ -144,6 +141,7 @@ type session struct {
 	end     context.CancelFunc
 	conn    Conn
 	gossip  gossip
+	echoes  echoes
 	lastID  atomic.Uint64
 	queue   chan *PendingCall
 	pending sync.Map // by id, until the reply arrives; the server answers every call, even when it is busy
@@ -155,11 +153,11 @@ func newSession(ctx context.Context, c Conn, id *identity.Identity) *session {
 	return s
 }
 
-func (s *session) run() {
+func (s *session) run(firstReplyWithin time.Duration) {
 	context.AfterFunc(s.ctx, func() { s.conn.Close() })
 	defer s.end()
 	go s.write()
-	watchdog := time.AfterFunc(MaxSilence, s.end)
+	watchdog := time.AfterFunc(firstReplyWithin, s.end)
 	defer watchdog.Stop()
 	for {
 		reply := new(api.GuardReply)
@@ -168,7 +166,9 @@ func (s *session) run() {
 		}
 		watchdog.Reset(MaxSilence)
 		s.gossip.receive(reply.MemberListVersion, reply.MemberList)
-		if f, ok := s.pending.LoadAndDelete(reply.Id); ok {
+		if reply.Id == 0 {
+			s.echoes.returned()
+		} else if f, ok := s.pending.LoadAndDelete(reply.Id); ok {
 			f.(*PendingCall).reply <- reply
 		}
 	}
@@ -195,9 +195,13 @@ func (s *session) write() {
 func (s *session) send(id uint64, call *api.GuardCall) error {
 	body := call.Raft
 	for ; len(body) > PartBytes; body = body[PartBytes:] {
+		s.echoes.sent()
 		if err := s.conn.Send(&api.GuardCall{Raft: body[:PartBytes]}); err != nil {
 			return err
 		}
+	}
+	if id == 0 {
+		s.echoes.sent()
 	}
 	frame := &api.GuardCall{Id: id, Raft: body, Probe: call.Probe, Mark: call.Mark, Nonce: call.Nonce, Abstain: call.Abstain, ClockNote: call.ClockNote}
 	frame.MemberListVersion, frame.MemberList = s.gossip.outgoing()
