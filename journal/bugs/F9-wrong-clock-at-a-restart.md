@@ -67,3 +67,12 @@ A successor whose boot clock is 2% faster can be ahead of the upper bound by 2% 
 A virtual machine that is paused without its boot clock going on breaks the bounds, as it breaks the permits. `controller/term_test.go` checks with real processes that a leader gets the bounds.
 
 A fourth reader saw each of the three tests fail without its mend, and by reading found no fault in them. In particular a snapshot is restored only on a follower or while Raft is stopped, so it ends no sound term.
+
+## The stores keep time too
+
+[CO3](CO3-a-slow-clock-changed-an-ending.md)'s fix made this bug wider: with no controller staying up, a rollout was rolled back even with right clocks. Two stores that have stayed up now give the bounds in that controller's place.
+Each mark brings a note of the leader's clock, which the store keeps in memory. The note names the store's own clock as of its previous answer. A first design counted from the note's arrival, and was wrong for a store that is frozen with a note in its socket.
+A leader needs notes of the right term from two stores, and takes the widest bounds. So one stolen store can end a rollout early, as it can keep a bare majority waiting, but cannot bring one back.
+
+What is left needs the controllers and all but one of the stores to restart together. No clock that can be trusted has then run on, and the two histories above hold.
+It costs some 50 bytes in each mark and its answer, and no write. The test is `TestTwoStoresThatStayUpBoundTheTimeThatIsLost`.
