@@ -20,6 +20,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/agent"
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
+	"github.com/fleetwave/fleetwave/internal/support/logpipe"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
@@ -151,9 +152,9 @@ func (a *app) newLogger(verbose bool) *slog.Logger {
 		options.Level = slog.LevelDebug
 	}
 	if a.json {
-		return slog.New(slog.NewJSONHandler(a.stderr, options))
+		return slog.New(slog.NewJSONHandler(logpipe.New(a.stderr), options))
 	}
-	return slog.New(slog.NewTextHandler(a.stderr, options))
+	return slog.New(slog.NewTextHandler(logpipe.New(a.stderr), options))
 }
 
 func (a *app) loadOrEnrol(ctx context.Context, asked *api.Node, token, listen string) (*identity.Identity, error) {
