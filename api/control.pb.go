@@ -2074,7 +2074,9 @@ type StartRolloutRequest struct {
 	// Only for an upgrade of the agents: its own waves and bake.
 	Policy *Policy `protobuf:"bytes,9100,opt,name=policy,proto3" json:"policy,omitempty"`
 	// When the caller set out to give this order, if it has had to upload first. The order is refused if it would undo a later one.
-	BegunFleetMs  int64 `protobuf:"varint,5800,opt,name=begun_fleet_ms,json=begunFleetMs,proto3" json:"begun_fleet_ms,omitempty"`
+	BegunFleetMs int64 `protobuf:"varint,5800,opt,name=begun_fleet_ms,json=begunFleetMs,proto3" json:"begun_fleet_ms,omitempty"`
+	// If this is the stable build, leave out the settings that were made without roll_out.
+	LeaveHeld     bool `protobuf:"varint,5801,opt,name=leave_held,json=leaveHeld,proto3" json:"leave_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2170,6 +2172,13 @@ func (x *StartRolloutRequest) GetBegunFleetMs() int64 {
 		return x.BegunFleetMs
 	}
 	return 0
+}
+
+func (x *StartRolloutRequest) GetLeaveHeld() bool {
+	if x != nil {
+		return x.LeaveHeld
+	}
+	return false
 }
 
 type GetRolloutRequest struct {
@@ -8086,7 +8095,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\"'\n" +
 	"\x0fGetBuildRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\"\x9e\x02\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\"\xbe\x02\n" +
 	"\x13StartRolloutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -8096,7 +8105,9 @@ const file_control_proto_rawDesc = "" +
 	"\x0edespite_freeze\x18\x06 \x01(\bR\rdespiteFreeze\x12\x17\n" +
 	"\x06reason\x18\xc4\x04 \x01(\tR\x06reason\x12-\n" +
 	"\x06policy\x18\x8cG \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\x12%\n" +
-	"\x0ebegun_fleet_ms\x18\xa8- \x01(\x03R\fbegunFleetMs\"F\n" +
+	"\x0ebegun_fleet_ms\x18\xa8- \x01(\x03R\fbegunFleetMs\x12\x1e\n" +
+	"\n" +
+	"leave_held\x18\xa9- \x01(\bR\tleaveHeld\"F\n" +
 	"\x11GetRolloutRequest\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\"E\n" +

@@ -155,6 +155,7 @@ func SameButForAssignments(a, b *api.Goal) bool {
 	a, b = ShallowCopy(a), ShallowCopy(b)
 	a.Epoch, a.UnchangedSince, a.Assignments = 0, nil, nil
 	b.Epoch, b.UnchangedSince, b.Assignments = 0, nil, nil
+	b.RecentBars, b.RecentSuccesses = a.RecentBars, a.RecentSuccesses // These concern no host.
 	return proto.Equal(a, b)
 }
 

@@ -17,6 +17,9 @@ const (
 // MaxSmallRequestBytes bounds a request, once it is decompressed, from a caller that is not trusted.
 const MaxSmallRequestBytes = 16 << 10
 
+// MaxOrderKeyBytes limits the key by which a repeated order is known.
+const MaxOrderKeyBytes = 128
+
 // MaxFactsPerService limits the facts in a host's report on one service.
 const MaxFactsPerService = 64
 

@@ -23,3 +23,7 @@ As for SE3.
 ## Tests
 
 `state.TestANewSecretNeverReachesAHostThatAFileHasShutOut`, `state.TestALaterStagesVerdictLeavesTheFirstOnItsData`.
+
+## The forms that remained
+
+`abort` is now refused in the first stage too, with an order that takes hosts to the old build under the new file. In a later stage it stays allowed, since nothing else can end that rollout.

@@ -25,3 +25,7 @@ An early wave has the old version until then, which in a frozen service is after
 ## Tests
 
 `state.TestHostsKeepTheSecretOfARolloutThatAnOperatorEnds`, `state.TestASecretThatOnlyAnEarlyWaveHadGoesOnInWaves`.
+
+## The forms that remained
+
+See ME6 and OR67. An early wave still has the old value until the new one has rolled out by itself.

@@ -11,3 +11,7 @@
 **Cost.** A rollout can pass its deadline while `keep` is awaited: a record that is running is the same after a lost success and after a lost rollback.
 
 **Test.** `TestARolloutThatSucceededAfterTheBackupKeepsItsEnding` and `TestARolloutThatWasAbortedAfterTheBackupDoesNotGoOn`.
+
+## The forms that remained
+
+The goal now lists the successes among the last 128 rollouts, so one that has been withdrawn or followed by many keeps its ending. Test: `TestASuccessThatWasWithdrawnAfterTheBackupKeepsItsEnding`.

@@ -11,3 +11,7 @@
 **Cost.** With a relay and a host both away, `keep` is refused until one is back or the host is excluded.
 
 **Test.** `TestKeepDoesNotTakeSilenceForEvidence`.
+
+## The forms that remained
+
+If some relay has no goal, the command now asks every host, 500 at a time. One in 200 may be silent, as in a success. This has not been timed in a large fleet. A caller of the API still chooses its own evidence.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -23,7 +24,9 @@ func (c control) Keep(ctx context.Context, req *api.KeepRequest) (*api.GetServic
 			return nil, wire.Refusal(connect.CodeInvalidArgument, fmt.Errorf("the goal is of %s, and not of %.128s", cmd.LastGoal.Service, req.Service))
 		}
 		for _, a := range cmd.LastGoal.Assignments {
-			a.Hosts = nil // They are large, and say nothing of releases.
+			if _, err := fleet.DecodeHosts(a.Hosts); err != nil {
+				return nil, wire.Refusal(connect.CodeInvalidArgument, err)
+			}
 		}
 		req.LastGoal = nil // A repeat of the order may bring a newer one.
 	}

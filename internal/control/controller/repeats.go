@@ -22,7 +22,11 @@ func (control) GetKeyUse(ctx context.Context, req *api.GetKeyUseRequest) (*api.G
 	by := caller(ctx).GetName()
 	counts := func(r *api.OrderReceipt) bool { return r.By == by || r.Applied != nil && r.Service == req.Service }
 	return read(ctx, func(t *term) (*api.GetKeyUseResponse, uint64, error) {
-		return &api.GetKeyUseResponse{Used: slices.ContainsFunc(t.state.Receipts(by, req.OrderKey), counts)}, t.state.DecidedIndex(), nil
+		if req.OrderKey == "" {
+			return &api.GetKeyUseResponse{FleetMs: t.machine.now().FleetMs}, 0, nil
+		}
+		used := slices.ContainsFunc(t.state.Receipts(by, req.OrderKey), counts)
+		return &api.GetKeyUseResponse{Used: used, FleetMs: t.machine.now().FleetMs}, t.state.DecidedIndex(), nil
 	})
 }
 

@@ -28,7 +28,6 @@ const (
 	// durableTimeout bounds each wait of a call: for the term to begin, and for its answer to be durable.
 	durableTimeout = 5 * time.Second
 
-	maxKeyBytes     = 128
 	maxCommandBytes = 1 << 20
 )
 
@@ -82,7 +81,7 @@ func (t *term) rejected(cmd *api.Command, why error) error {
 
 // admit makes the checks that come before a command is proposed, so any failure here is certainly a refusal.
 func (t *term) admit(ctx context.Context, cmd *api.Command) error {
-	if len(cmd.Key) > maxKeyBytes || proto.Size(cmd) > maxCommandBytes {
+	if len(cmd.Key) > fleet.MaxOrderKeyBytes || proto.Size(cmd) > maxCommandBytes {
 		return &state.Rejection{Kind: state.Invalid, Message: "the request, or its key, is too large"}
 	}
 	if err := state.CheckKnown(cmd); err != nil {

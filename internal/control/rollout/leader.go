@@ -169,8 +169,9 @@ func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 	l.stamp = now
 	grant := &api.Grant{Root: asks.GetRoot()}
 	for _, want := range asks.GetWanted() {
-		// After a loss of decisions a host gets no answer, as if there were no leader, and so restarts what it knows to be good.
-		if svc, err := l.state.Service(want.Service); err == nil && svc.Loss == nil {
+		if svc, err := l.state.Service(want.Service); err == nil && svc.Loss != nil {
+			answerAfterLoss(grant, svc, want)
+		} else if err == nil {
 			s := l.service(want.Service)
 			s.permits.answer(grant, svc.Goal, want, s.rollbacks.awaitsHosts())
 			s.wayBack.addTo(grant, want)

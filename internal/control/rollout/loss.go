@@ -68,7 +68,7 @@ func (r *relayReport) noteUnrecorded(a *api.Aggregate) {
 }
 
 // mayHaveForgotten reports whether a relay has a goal, or a store keeps builds, of a service that the controllers have forgotten.
-// A store that has not said which builds it has may do so.
+// Stores that have not said which builds they have may do so, if they are enough to have made a build ready.
 func (t *term) mayHaveForgotten(service string) bool {
 	for _, builds := range t.stores.forgotten {
 		if slices.ContainsFunc(builds, func(b *api.Build) bool { return b.Service == service }) {
@@ -76,7 +76,21 @@ func (t *term) mayHaveForgotten(service string) bool {
 		}
 	}
 	hasLostGoal := func(r *relayReport) bool { return r.unrecorded[service] > t.state.LastEpoch(service) }
-	silent := func(n *api.Node) bool { return n.Role == api.Role_ROLE_STORE && t.stores.inventories[n.Name] == nil }
-	return slices.ContainsFunc(t.reports.relays, hasLostGoal) || slices.ContainsFunc(t.state.MemberList().GetServers(), silent) ||
-		!t.stores.AnyStoreConnected()
+	silentRegions := map[string]bool{}
+	for _, n := range t.state.MemberList().GetServers() {
+		if n.Role == api.Role_ROLE_STORE && t.stores.inventories[n.Name] == nil {
+			silentRegions[n.Region] = true
+		}
+	}
+	return slices.ContainsFunc(t.reports.relays, hasLostGoal) || len(silentRegions) >= state.ReadyRegions || !t.stores.AnyStoreConnected()
+}
+
+// answerAfterLoss gives a host no permit, as if there were no leader, so that it restarts what it knows to be good. But it is told if
+// the record has barred that.
+func answerAfterLoss(grant *api.Grant, svc *state.Service, want *api.Activation) {
+	barred := func(r *api.Rollout) bool { return r != nil && svc.Barred(r.Release.Build) != nil }
+	if slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Release.Id == want.Release && barred(r) }) ||
+		slices.ContainsFunc(svc.Recalls, func(r *api.Recall) bool { return r.Release == want.Release && barred(svc.Rollout(r.Rollout)) }) {
+		grant.Revoking = append(grant.Revoking, &api.Activation{Service: want.Service, Group: want.Group, Release: want.Release})
+	}
 }

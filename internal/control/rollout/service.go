@@ -35,6 +35,7 @@ type service struct {
 	soaks    map[releaseAtGate]soak
 	progress *progress // of the running rollout, or else of the last one; nil if this leader has seen none
 	verdict  recentVerdict
+	secrets  secretEvidence
 
 	// orders are the operators' commands that have yet to be proposed, oldest first.
 	orders []*Proposal
@@ -155,6 +156,7 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 	proposals, mayPropose := s.chooseProposals(out, svc, own.command, forCanaries)
 	for _, p := range proposals {
 		p.Command.Service, p.Command.At = svc.Name(), s.stamp
+		s.secrets.addTo(p.Command, svc)
 		revoked, withdrawn := s.state.TakesAway(p.Command)
 		s.permits.withdrawing = append(s.permits.withdrawing, withdrawn...)
 		expired := s.permits.suspend(svc.Goal, revoked)
@@ -306,6 +308,7 @@ func (s *service) observeRollout(svc *state.Service) {
 	}
 	wasFetched := s.progress.fetched
 	s.progress.observe(svc)
+	s.secrets.observe(s.progress)
 	if s.progress.fetched && !wasFetched && r.StageIndex == 0 {
 		s.train.rolloutFetched(r)
 	}

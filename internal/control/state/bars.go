@@ -20,7 +20,7 @@ func (svc *Service) Barred(build string) *api.Bar {
 		return nil
 	}
 	// The cause is forgotten too. An operator's bar is the one that nothing tries again by itself.
-	return &api.Bar{Build: build, Cause: api.Cause_CAUSE_OPERATOR, Reason: "barred long ago, for a reason that is no longer kept", Made: &api.Stamp{}}
+	return &api.Bar{Build: build, Cause: api.Cause_CAUSE_OPERATOR, Reason: "barred long ago or before a restore, for a reason that is no longer kept", Made: &api.Stamp{}}
 }
 
 const oldBarBytes = 16
@@ -32,7 +32,10 @@ func oldBarOf(build string) []byte {
 
 // findOldBar returns the offset in OldBars at which a build is, or would be.
 func (svc *Service) findOldBar(build string) (offset int, found bool) {
-	wanted := oldBarOf(build)
+	return svc.findOldDigest(oldBarOf(build))
+}
+
+func (svc *Service) findOldDigest(wanted []byte) (offset int, found bool) {
 	i, found := sort.Find(len(svc.OldBars)/oldBarBytes, func(i int) int { return bytes.Compare(wanted, svc.OldBars[i*oldBarBytes:][:oldBarBytes]) })
 	return i * oldBarBytes, found
 }

@@ -17,7 +17,7 @@ import (
 const (
 	// A change to a service's file is guarded for so long, unless so many have followed it.
 	changeGuardedFor  = 7 * 24 * time.Hour
-	maxGuardedChanges = 256
+	maxGuardedChanges = 512
 	// maxKnownTo bounds the operators who are known to have a change. Any further one is asked before taking it back.
 	maxKnownTo = 8
 )
@@ -51,6 +51,10 @@ func (s *State) checkExpected(cmd *api.Command) error {
 	return nil
 }
 
+// fileReadings split a file into keys and values. Changes are noted by both, since a controller of version 0.3.0 knows only the second, and
+// may lead at any time during an upgrade.
+var fileReadings = []func(*api.Service) map[string]string{valuesOf, fleet.DescribeService}
+
 func checksum(text string) uint32 { return crc32.ChecksumIEEE([]byte(text)) }
 
 // checkNothingTakenBack refuses a file that looks like an older copy: it sets something back to what it was before another
@@ -58,15 +62,13 @@ func checksum(text string) uint32 { return crc32.ChecksumIEEE([]byte(text)) }
 func (s *State) checkNothingTakenBack(svc *Service, cmd *api.Command) error {
 	spec := proto.CloneOf(cmd.GetApplyService())
 	fleet.FillDefaults(spec)
-	undone := s.takenBack(svc, cmd.By, valuesOf(svc.Spec), valuesOf(spec))
-	if undone == nil { // Version 0.3.0 noted its changes by their descriptions.
-		undone = s.takenBack(svc, cmd.By, fleet.DescribeService(svc.Spec), fleet.DescribeService(spec))
+	for _, read := range fileReadings {
+		if undone := s.takenBack(svc, cmd.By, read(svc.Spec), read(spec)); undone != nil {
+			return reject(Conflict, "this may be an older copy of the file of %s: it takes back %s. Update it or, if that is meant, add --take-back",
+				svc.Name(), fleet.Line(strings.Join(undone, "; "), fleet.MaxTroubleBytes))
+		}
 	}
-	if undone == nil {
-		return nil
-	}
-	return reject(Conflict, "this may be an older copy of the file of %s: it takes back %s. Update it or, if that is meant, add --take-back",
-		svc.Name(), fleet.Line(strings.Join(undone, "; "), fleet.MaxTroubleBytes))
+	return nil
 }
 
 // takenBack lists the keys that would return to any of their former values, past a change that an operator is not known to have.
@@ -103,11 +105,13 @@ func (s *State) noteFileChanges(svc *Service, by string, spec *api.Service) {
 			c.KnownTo = append(c.KnownTo, by)
 		}
 	}
-	before := valuesOf(svc.Spec)
-	for _, key := range fleet.DifferingKeys(before, valuesOf(spec)) {
-		svc.FileChanges = append(svc.FileChanges, &api.FileChange{
-			Key: checksum(key), FormerValue: checksum(before[key]), MadeFleetMs: s.data.Now.GetFleetMs(), KnownTo: []string{by},
-		})
+	for _, read := range fileReadings {
+		before := read(svc.Spec)
+		for _, key := range fleet.DifferingKeys(before, read(spec)) {
+			svc.FileChanges = append(svc.FileChanges, &api.FileChange{
+				Key: checksum(key), FormerValue: checksum(before[key]), MadeFleetMs: s.data.Now.GetFleetMs(), KnownTo: []string{by},
+			})
+		}
 	}
 	svc.FileChanges = svc.FileChanges[max(0, len(svc.FileChanges)-maxGuardedChanges):]
 	if !proto.Equal(svc.Spec, spec) {

@@ -35,6 +35,7 @@ func (s *State) refresh(svc *Service) {
 	goal.Epoch = svc.Goal.GetEpoch()
 	goal.UnchangedSince = svc.Goal.GetUnchangedSince()
 	goal.Reissued = svc.Goal.GetReissued()
+	goal.RecentBars, goal.RecentSuccesses = svc.Goal.GetRecentBars(), svc.Goal.GetRecentSuccesses() // These alone are worth no new goal.
 	if svc.Goal == nil {
 		goal.Reissued = s.data.Serial
 	}
@@ -42,7 +43,7 @@ func (s *State) refresh(svc *Service) {
 		if svc.Goal != nil && !fleet.SameMembers(svc.Goal, goal) {
 			s.data.Serial++ // The epoch in between is for fleet.Dismissal.
 		}
-		goal.Epoch = s.data.Serial
+		goal.Epoch, goal.RecentBars, goal.RecentSuccesses = s.data.Serial, svc.recentBars(), svc.recentSuccesses()
 		goal.UnchangedSince = fleet.UnchangedSince(svc.Goal, goal)
 		svc.Goal = goal
 	}

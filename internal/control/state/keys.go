@@ -52,6 +52,11 @@ func (s *State) retireKeys(by string, before uint32) error {
 	if err := s.CheckRenewalsOver(s.data.Now); err != nil {
 		return err
 	}
+	for _, svc := range s.Services() {
+		if svc.Loss != nil {
+			return reject(Conflict, "only the former keys have signed the goal that the hosts of %s have: run `fleetwave keep` first", svc.Name())
+		}
+	}
 	keys.OldestTrusted = before
 	s.reissueMemberList(func(r *api.MemberList) { r.Keys, r.TokenRevocations = keys, r.TokenRevocations+1 })
 	s.data.Tokens = slices.DeleteFunc(s.data.Tokens, func(t *api.Token) bool {

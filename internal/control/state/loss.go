@@ -5,9 +5,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -84,10 +81,10 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 		err = reject(Invalid, "keep either what is on record, or one build")
 	case req.Build != "":
 		err = s.keepBuild(svc, cmd, req.Build, last)
+	case loss.Placement != nil && (req.Recorded || last == nil && cmd.LastGoal != nil):
+		err = reject(Conflict, "the rollouts of %s on record are for other hosts or stages than its newest file has: apply the former file first", svc.Name())
 	case req.Recorded:
-		if err = svc.checkNotWithdrawn(last, svc.stableReleases()...); err == nil {
-			s.endAsInGoal(svc, cmd, last)
-		}
+		err = s.keepRecord(svc, cmd, last)
 	case last.GetDeleted():
 		s.deleteService(svc, cmd)
 		return nil
@@ -100,7 +97,9 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 		return err
 	}
 
+	svc.skipLostSequences(cmd.LastGoal)
 	barred := s.barWithdrawn(svc, last, cmd.Decided)
+	svc.recoverBars(last)
 	if r := svc.Running(); r != nil && s.now() >= GiveUpAt(r) {
 		s.giveUp(svc, r)
 	}
@@ -126,9 +125,32 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 	return nil
 }
 
+// keepRecord has hosts go to the releases on record. A rollout that is running there gets the ending that it has had since.
+func (s *State) keepRecord(svc *Service, cmd *api.Command, last *api.Goal) error {
+	releases := svc.stableReleases()
+	if r := svc.Running(); r != nil && last != nil && svc.succeededIn(last, r) {
+		releases = append(releases, r.Release)
+	}
+	err := svc.checkNotWithdrawn(last, releases...)
+	if err == nil {
+		s.endAsInGoal(svc, cmd, last)
+	}
+	return err
+}
+
+// skipLostSequences has the releases that were lost count as earlier than any to come. Without a goal, it allows for any number of them.
+func (svc *Service) skipLostSequences(last *api.Goal) {
+	if last == nil && svc.Loss.FromBackup && svc.Running() == nil {
+		svc.LastSequence += serialJump
+	}
+	for _, r := range fleet.Releases(last) {
+		svc.LastSequence = max(svc.LastSequence, r.Sequence)
+	}
+}
+
 func (svc *Service) checkNotWithdrawn(last *api.Goal, releases ...*api.Release) error {
 	for _, r := range releases {
-		if r != nil && (svc.Barred(r.Build) != nil || slices.Contains(last.GetWithdrawn(), r.Build)) {
+		if r != nil && (svc.Barred(r.Build) != nil || barredIn(last, r.Build)) {
 			return reject(Conflict, "build %s of %s has been rolled back and barred: keep what runs, or another build", fleet.Short(r.Build), svc.Name())
 		}
 	}
@@ -149,14 +171,15 @@ func (s *State) keepBuild(svc *Service, cmd *api.Command, prefix string, last *a
 		return reject(Conflict, "build %s is not in stores of two regions", fleet.Short(build.Id))
 	}
 	svc.nameCommitOf(release)
+	svc.skipLostSequences(cmd.LastGoal)
 	svc.withSettings(release, changes).Rollout = s.newRolloutID(build.Id)
 	svc.LastSequence = release.Sequence
 	for _, change := range changes {
 		change.State, change.Sequence = api.SettingsChange_STATE_SHIPPED, release.Sequence
 	}
 	s.forgetWhatHostsRun(svc, cmd, last)
-	for _, stage := range svc.Stages {
-		stage.Good = []*api.Release{release}
+	for i, stage := range svc.Stages {
+		svc.Stages[i] = &api.StageRecord{Hosts: stage.Hosts, Good: []*api.Release{release}}
 	}
 	return nil
 }
@@ -183,7 +206,7 @@ func (svc *Service) succeededIn(goal *api.Goal, r *api.Rollout) bool {
 			good, older = a.Good, a.OlderGood
 		}
 	}
-	return good.GetStable().GetRollout() == r.Id || good.GetFallback().GetRollout() == r.Id ||
+	return listsSuccess(goal, r.Id) || good.GetStable().GetRollout() == r.Id || good.GetFallback().GetRollout() == r.Id ||
 		slices.Contains(older, r.Release.Id) && !slices.ContainsFunc(svc.goodIn(stage), func(known *api.Release) bool { return known.Id == r.Release.Id })
 }
 
@@ -194,7 +217,7 @@ func (s *State) lostSuccess() *api.Ending {
 	}
 }
 
-// forgetWhatHostsRun ends whatever the record has under way, and empties the stages.
+// forgetWhatHostsRun ends whatever the record has under way, and so makes way for the hosts and stages of the newest file.
 func (s *State) forgetWhatHostsRun(svc *Service, cmd *api.Command, last *api.Goal) {
 	if s.endAsInGoal(svc, cmd, last); svc.Running() != nil {
 		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN, whyForgotten)
@@ -203,120 +226,12 @@ func (s *State) forgetWhatHostsRun(svc *Service, cmd *api.Command, last *api.Goa
 		s.cancelRound(svc, round, whyForgotten)
 	}
 	svc.Turns, svc.Recalls = nil, nil
-	for i, stage := range svc.Stages {
-		svc.Stages[i] = &api.StageRecord{Hosts: stage.Hosts}
+	if placement := svc.Loss.Placement; placement != nil {
+		svc.setStages(placement.Stages)
+		svc.Spec = withPlacement(svc.Spec, placement)
+		svc.forgetMembers()
+		s.regroup(svc, nil)
 	}
-}
-
-// keepGoal gives each stage the stable release and the fallback that it has in the last goal.
-func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
-	byStage, err := svc.goodReleasesIn(last)
-	if err != nil {
-		return err
-	}
-	s.forgetWhatHostsRun(svc, cmd, last)
-	s.recordLostRollbacks(svc, last, byStage[0].Stable)
-	for i, good := range slices.Backward(byStage) {
-		var previous *api.Release
-		for _, r := range []*api.Release{good.Fallback, good.Stable} {
-			if r != nil {
-				previous = s.recordLostSuccess(svc, i, r, previous)
-				svc.Stages[i].Good = withRelease(svc.Stages[i].Good, previous)
-			}
-		}
-		for _, r := range at(svc.Stages, i+1).GetGood() {
-			svc.Stages[i].Good = withRelease(svc.Stages[i].Good, r)
-		}
-	}
-	s.refillGates(svc)
-	for _, r := range fleet.Releases(last) {
-		svc.LastSequence = max(svc.LastSequence, r.Sequence)
-	}
-	s.keepSettings(svc)
-	return nil
-}
-
-// goodReleasesIn returns what a goal says of each stage. It refuses one that came from a service file with other hosts or stages, since
-// the goal that followed would start and stop programs.
-func (svc *Service) goodReleasesIn(goal *api.Goal) (byStage []*api.GoodReleases, err error) {
-	var groups, wanted []string
-	for _, a := range goal.Assignments {
-		if strings.HasPrefix(a.Group, fleet.StageGroupPrefix) && !slices.Contains(groups, a.Group) {
-			groups, byStage = append(groups, a.Group), append(byStage, cmp.Or(a.Good, &api.GoodReleases{}))
-		}
-	}
-	for i := range svc.lastStage() {
-		wanted = append(wanted, svc.StageGroup(i))
-	}
-	if !proto.Equal(goal.Hosts, svc.Spec.Hosts) || !slices.Equal(groups, wanted) {
-		return nil, reject(Conflict, "the hosts or the stages of %s have changed since its record: apply its present file first", svc.Name())
-	}
-	return append(byStage, &api.GoodReleases{Stable: goal.Stable, Fallback: goal.Fallback}), nil
-}
-
-// recordLostRollbacks withdraws the successes on record that the last goal shows to have been undone. Their settings stay out.
-func (s *State) recordLostRollbacks(svc *Service, last *api.Goal, stable *api.Release) {
-	undone := func(r *api.Release) bool {
-		return r.Sequence > stable.GetSequence() || slices.Contains(last.Withdrawn, r.Build)
-	}
-	svc.dropReleases(undone)
-	s.markSuccessesWithdrawn(svc, withdrawal{by: "unknown", comment: "the hosts' goal says so"}, undone)
-	for _, change := range svc.Changes {
-		if change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence > stable.GetSequence() && change.Run != nil {
-			change.State = api.SettingsChange_STATE_REJECTED
-		}
-	}
-	svc.unshipCommits(undone)
-}
-
-// recordLostSuccess sees to it that a good release has its build and its rollout on record, so that it can be rolled back like any other.
-func (s *State) recordLostSuccess(svc *Service, stage int, r, previous *api.Release) *api.Release {
-	if svc.Build(r.Build) == nil {
-		svc.Builds = append(svc.Builds, &api.Build{Id: r.Build, SizeBytes: r.SizeBytes, Service: svc.Name(), Registered: s.data.Now, Recovered: s.data.Now})
-	}
-	if svc.Barred(r.Build) != nil {
-		s.liftBar(svc, byTrain, r.Build, "it has succeeded since")
-	}
-	svc.Withdrawn = slices.DeleteFunc(svc.Withdrawn, func(build string) bool { return build == r.Build })
-	switch known := svc.Rollout(r.Rollout); {
-	case known.GetEnding().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED:
-		return r
-	case known != nil: // It was still running in the record, and has been given another ending.
-		r = proto.CloneOf(r)
-		r.Rollout = s.newRolloutID(r.Rollout)
-	}
-	rollout := &api.Rollout{
-		Id: r.Rollout, Service: svc.Name(), Release: r, Previous: previous, Policy: fleet.PolicyWithoutLogins(svc.Spec.Policy),
-		OrderedBy: "unknown", Accepted: s.data.Now, Stage: at(svc.Spec.Stages, stage).GetName(), StageIndex: uint32(stage),
-		ToSeq: svc.CommitByID(r.Commit).GetSeq(), SettingsRevision: r.SettingsRevision,
-		Ending: s.lostSuccess(),
-	}
-	rollout.FromSeq = min(svc.ShippedSeq, rollout.ToSeq)
-	svc.Rollouts = append(svc.Rollouts, rollout)
-	svc.markShipped(rollout)
-	return r
-}
-
-// keepSettings follows keepGoal. The changes on record that the stable release has passed must not be made on top of it, and its
-// settings replace those of the service file, unless that has been applied since or they need a secret whose value is lost.
-func (s *State) keepSettings(svc *Service) {
-	stable, known := svc.Stable(), svc.Loss.KnownRevision
-	svc.Changes = slices.DeleteFunc(svc.Changes, func(c *api.SettingsChange) bool {
-		// A release that was rolled back to has its old revision, and newer secrets.
-		olderSecret := c.Secret != nil && c.Secret.Version <= versionIn(stable.GetRun(), c.Secret.Name).GetVersion()
-		passed := c.Revision <= stable.GetSettingsRevision() || olderSecret
-		return passed && c.Revision <= known && c.State != api.SettingsChange_STATE_REJECTED
-	})
-	if stable.GetSettingsRevision() <= known {
-		return
-	}
-	spec := proto.CloneOf(svc.Spec)
-	spec.Run = proto.CloneOf(stable.Run)
-	appliedSince := svc.latestApplied().GetRevision() > known
-	if !appliedSince && fleet.PinSecrets(proto.CloneOf(spec), s.data.Secrets) == nil {
-		svc.Spec = spec
-	}
-	svc.SettingsRevision = max(svc.SettingsRevision, stable.SettingsRevision)
 }
 
 // barWithdrawn bars the builds that the last goal lists as withdrawn. It returns the newest that was not barred already, or is empty.

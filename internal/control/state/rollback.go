@@ -50,7 +50,7 @@ func (s *State) undoRollout(svc *Service, cmd *api.Command, req *api.RollbackReq
 	}
 	undo := svc.relistSuccesses(bad.Release.Build)
 	f := svc.faultOf(bad, true)
-	if err := cmp.Or(svc.checkSomethingIsLeft(bad, f), s.checkReturns(svc, f)); err != nil {
+	if err := cmp.Or(svc.checkSomethingIsLeft(bad, f), s.checkReturns(svc, cmd, f)); err != nil {
 		undo()
 		return nil, err
 	}
@@ -92,11 +92,11 @@ func (svc *Service) checkSomethingIsLeft(bad *api.Rollout, f fault) error {
 
 // checkReturns refuses an operator's rollback that would take a stage to other data, or to another user or port along with its build,
 // or that would give a new secret to hosts which have been shut out of it.
-func (s *State) checkReturns(svc *Service, f fault) error {
+func (s *State) checkReturns(svc *Service, cmd *api.Command, f fault) error {
 	for i, stable := range svc.stableReleases() {
 		back := svc.leftIn(i, f)
 		left, running := stable, svc.Running()
-		if healthyEverywhere(running) && int(running.StageIndex) == i {
+		if lastWaveHealthy(running, cmd) && int(running.StageIndex) == i {
 			left = running.Release
 		}
 		if back == nil || stable == nil || back == left {
@@ -144,7 +144,7 @@ func orderedWithdrawal(cmd *api.Command, bad *api.Rollout) withdrawal {
 	comment := cmd.GetRollback().Reason
 	return withdrawal{
 		bad: bad, cause: api.Cause_CAUSE_OPERATOR, reason: "rolled back by " + cmd.By + suffix(": ", comment),
-		decided: cmd.Decided, by: cmd.By, comment: comment,
+		decided: cmd.Decided, by: cmd.By, comment: comment, order: cmd,
 	}
 }
 
@@ -233,6 +233,8 @@ type withdrawal struct {
 	decided *api.Stamp
 	// by and comment are for the record of each success that is undone.
 	by, comment string
+	// order is nil for a verdict.
+	order *api.Command
 }
 
 // withdraw carries out a withdrawal. It takes from no stage a release that is as old as the one that the failing stage returns to, so a
@@ -271,7 +273,7 @@ func (s *State) withdrawFault(svc *Service, w withdrawal, f fault) {
 		svc.markKeptSecretsShipped()
 	}
 	if byOperator && running != nil {
-		s.keepSecretsOf(svc, running)
+		s.keepSecretsOf(svc, running, w.order)
 	}
 	svc.rejectChanges(f.changes, w.bad, byOperator)
 	if f.allSince {
@@ -317,6 +319,9 @@ func (s *State) removeFromStages(svc *Service, f fault, decided *api.Stamp) {
 	for i, stage := range svc.Stages {
 		if back := svc.StableIn(i); back != nil && back != left[i] {
 			stage.Good[0] = withDataOf(left[i], f.withoutItsSecrets(s.withNewestSecrets(svc, back, left[i], f.changes)))
+			if f.newBuild { // Otherwise the new address or user may be the very fault.
+				stage.Good[0] = svc.withAddressesOf(left[i], stage.Good[0])
+			}
 		}
 	}
 	s.recallReplaced(svc, left, decided)
@@ -335,6 +340,32 @@ func withDataOf(left, back *api.Release) *api.Release {
 	}
 	back.Id = fleet.ReleaseID(back.Build, back.Run)
 	return back
+}
+
+// withAddressesOf is withDataOf for the user and the addresses at which clients connect. The ports on which the program itself listens go
+// back with it, since its code or its command may name them.
+func (svc *Service) withAddressesOf(left, back *api.Release) *api.Release {
+	if fleet.Moved(left.Run, back.Run) == "" {
+		return back
+	}
+	moved := proto.CloneOf(back)
+	if moved.Run.Runtime == left.Run.Runtime {
+		moved.Run.User = left.Run.User
+	}
+	if moved.Run.Listen != "" {
+		moved.Run.Listen = cmp.Or(left.Run.Listen, moved.Run.Listen)
+	}
+	for name, port := range moved.Run.Ports {
+		if port.GetListen() != "" {
+			port.Listen = cmp.Or(left.Run.Ports[name].GetListen(), port.Listen)
+		}
+	}
+	spec := fleet.ShallowCopy(svc.Spec)
+	if spec.Run = moved.Run; fleet.CheckService(spec) != nil { // The older release uses one of those ports for something else.
+		return back
+	}
+	moved.Id = fleet.ReleaseID(moved.Build, moved.Run)
+	return moved
 }
 
 // stableReleases returns the stable release of each stage.

@@ -31,7 +31,7 @@ func (s *State) rollBackTo(svc *Service, cmd *api.Command, req *api.RollbackRequ
 	}
 	passedEveryStage := svc.passedEveryStage(target)
 	f := svc.faultSince(target, bad)
-	if err := cmp.Or(s.checkNotJustReturnedTo(svc, target, bad), s.checkReturns(svc, f), s.checkWayBack(svc, target, passedEveryStage)); err != nil {
+	if err := cmp.Or(s.checkNotJustReturnedTo(svc, target, bad), s.checkReturns(svc, cmd, f), s.checkWayBack(svc, target, passedEveryStage)); err != nil {
 		return nil, err
 	}
 	for i := range svc.Stages {

@@ -87,7 +87,7 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 	if err := svc.checkHolds(build.Id, commit); err != nil {
 		return nil, err
 	}
-	if err := svc.checkOwnPolicy(req.Policy); err != nil {
+	if err := cmp.Or(svc.checkOwnPolicy(req.Policy), svc.checkNoLaterOrder(build.Id, req.BegunFleetMs)); err != nil {
 		return nil, err
 	}
 	running := svc.Running()
@@ -103,7 +103,8 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 	}
 	// An order can come before the leader has put a new host in its stage. The rollout must count that host all the same.
 	undo := s.regroup(svc, nil)
-	r, err := s.rolloutOfBuild(svc, cmd.By, build, commit, svc.waitingChanges())
+	changes := svc.changesFor(build.Id, cmd)
+	r, err := s.rolloutOfBuild(svc, cmd.By, build, commit, changes)
 	if undo(); err != nil {
 		return nil, err
 	}
@@ -113,7 +114,8 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 	}
 	s.regroup(svc, nil)
 	r.Reason, r.Policy = fleet.Line(req.Reason, maxSentenceBytes), cmp.Or(req.Policy, r.Policy)
-	svc.accept(r, svc.waitingChanges())
+	r.BegunFleetMs = min(req.BegunFleetMs, s.data.Now.FleetMs)
+	svc.accept(r, changes)
 	s.record(cmd.By, "started rollout %s of build %s to %s%s", r.Id, fleet.Short(build.Id), svc.Name(), suffix(": ", req.Reason))
 	return r, nil
 }
@@ -430,7 +432,7 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 	switch cause, opened := failure.Cause, len(r.Waves) > 0; {
 	case cause == api.Cause_CAUSE_VERDICT && opened:
 		s.withdraw(svc, withdrawal{
-			bad: r, cause: cause, reason: failure.Reason, decided: cmd.Decided, by: "the verdict in stage " + r.Stage, comment: failure.Reason,
+			bad: r, cause: cause, reason: failure.Reason, decided: cmd.Decided, by: byVerdictIn + r.Stage, comment: failure.Reason,
 		})
 	case cause == api.Cause_CAUSE_INCIDENT && opened && err == nil:
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
@@ -514,6 +516,9 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 		}
 		did, OpenWave(r).PromotedBy = "promoted", cmd.By
 	case api.SteerRequest_ACTION_ABORT:
+		if err := svc.checkAbortKeepsSecrets(r, cmd); err != nil {
+			return nil, err
+		}
 		did = "aborted"
 		reason := "aborted by " + cmd.By + suffix(": ", req.Reason)
 		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, reason)
@@ -525,7 +530,7 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 			svc.rejectChanges(changes, r, true)
 		}
 		if !changesOnlySecrets(r) {
-			s.keepSecretsOf(svc, r)
+			s.keepSecretsOf(svc, r, cmd)
 		}
 		if r.ChosenBecause != "" {
 			svc.stopTrain(r, cmd.By, reason)

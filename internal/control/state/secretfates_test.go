@@ -21,6 +21,21 @@ func baking(l *Log, build string) string {
 	return rollout
 }
 
+// partlyHealthy is an order that comes while one silent host keeps the last wave from being reached.
+func partlyHealthy(order *api.Command, secret string) *api.Command {
+	order.WorkingSecrets, order.MostlyHealthy = []string{secret}, true
+	return order
+}
+
+// shippedAgain ships a build as the command does.
+func shippedAgain(l *Log, build string) {
+	order := Start(build)
+	order.GetStartRollout().LeaveHeld = true
+	rollout := l.Must(order).Rollout
+	l.Must(open(rollout, 0))
+	l.Must(succeed(rollout, 3))
+}
+
 func abortOrder(rollout string) *api.Command {
 	return &api.Command{By: "ann", Kind: &api.Command_Steer{Steer: &api.SteerRequest{Rollout: rollout, Action: api.SteerRequest_ACTION_ABORT}}}
 }
@@ -45,19 +60,85 @@ func TestHostsKeepTheSecretOfARolloutThatAnOperatorEnds(t *testing.T) {
 		}
 		l.Must(rollbackBy(&api.RollbackRequest{Secret: "main"}))
 		wantRunning(l, "v1/main-1")
+
+		l = withPasswords(t)
+		holdSecret(l, "main-2")
+		l.Must(partlyHealthy(end(opened(l, "v2")), "main-2"))
+		wantRunning(l, "v1/main-2")
+	}
+}
+
+func TestAHeldSecretThatHasWorkedOutlastsAVerdictOnItsBuild(t *testing.T) {
+	for _, cause := range []api.Cause{api.Cause_CAUSE_VERDICT, api.Cause_CAUSE_STALLED} {
+		l := withPasswords(t)
+		holdSecret(l, "main-2")
+		if l.Must(fail(opened(l, "never healthy"), cause)); l.Svc().DueChanges() != nil {
+			t.Error("a secret with which no host got healthy is due")
+		}
+		l.Must(fail(baking(l, "v2"), cause))
+		l.Must(succeed(settingsOpened(l), 3))
+		wantRunning(l, "v1/main-2")
+	}
+}
+
+func TestShippingTheStableBuildAgainLeavesWhatIsHeld(t *testing.T) {
+	l := withPasswords(t)
+	holdSecret(l, "main-2")
+	applyRun(l, false, mode("held"))
+	shippedAgain(l, "v1")
+	if wantRunning(l, "v1/main-1"); l.Svc().Stable().Run.Env["MODE"] != "" {
+		t.Error("the old build has the held file")
+	}
+	shipped(l, "v2")
+	if wantRunning(l, "v2/main-2"); l.Svc().Stable().Run.Env["MODE"] != "held" {
+		t.Error("the next build lacks the held file")
+	}
+}
+
+func TestAReplacedFileDoesNotTakeThePlaceOfAHeldOneThatIsRolledBack(t *testing.T) {
+	l := withPasswords(t)
+	applyRun(l, true, mode("typo"))
+	applyRun(l, false, mode("right"))
+	opened(l, "v2")
+	l.Must(rollback())
+	if shipped(l, "v3"); l.Svc().Stable().Run.Env["MODE"] != "" {
+		t.Errorf("hosts run %v", l.Svc().Stable())
+	}
+}
+
+func TestALaterStagesVerdictOnABuildLeavesTheFirstAtItsAddress(t *testing.T) {
+	l := New(t, 3, nil)
+	applyRun(l, false, func(run *api.Run) { run.Listen, run.Front, run.Health = ":8080", api.Run_FRONT_TCP, nil })
+	shipped(l, "v1")
+	inStages(l, 2)
+	applyRun(l, false, func(run *api.Run) { run.Listen, run.User = ":8081", "web" })
+	shipped(l, "v2")
+	l.Must(fail(entered(l, 1, l.Svc().Stable().Sequence), api.Cause_CAUSE_VERDICT))
+	for stage, want := range []string{"web:8081", ":8080"} {
+		if r := l.Svc().StableIn(stage); r.Build != BuildID("v1") || r.Run.User+r.Run.Listen != want {
+			t.Errorf("stage %d runs %v", stage, r)
+		}
 	}
 }
 
 func TestASecretThatOnlyAnEarlyWaveHadGoesOnInWaves(t *testing.T) {
-	l := withPasswords(t)
-	if err := applyChanged(l, func(spec *api.Service) { spec.Policy.WavesPercent = []float64{30, 100} }); err != nil {
-		t.Fatal(err)
-	}
-	holdSecret(l, "main-2")
-	baking(l, "v2")
-	l.Must(rollback())
-	if wantRunning(l, "v1/main-1"); len(l.Svc().DueChanges()) != 1 {
-		t.Errorf("the changes are %v", l.Svc().Changes)
+	for _, reached := range []bool{false, true} {
+		l := withPasswords(t)
+		if err := applyChanged(l, func(spec *api.Service) { spec.Policy.WavesPercent = []float64{30, 100} }); err != nil {
+			t.Fatal(err)
+		}
+		holdSecret(l, "main-2")
+		order := rollback()
+		if reached {
+			baking(l, "v2")
+		} else {
+			opened(l, "v2")
+			order.WorkingSecrets = []string{"main-2"}
+		}
+		l.Must(order)
+		if wantRunning(l, "v1/main-1"); len(l.Svc().DueChanges()) != 1 {
+			t.Errorf("the changes are %v", l.Svc().Changes)
+		}
 	}
 }
 
@@ -96,10 +177,17 @@ func TestANewSecretNeverReachesAHostThatAFileHasShutOut(t *testing.T) {
 		},
 		"the file is aborted": func(l *Log) {
 			l.Must(setSecret("main", "new"))
+			l.Must(abortOrder(opened(l, "v2")))
+			shipped(l, "v3")
+		},
+		"the file is baking": func(l *Log) {
+			l.Must(setSecret("main", "new"))
 			running := baking(l, "v2")
 			rejected(l, rollback(), "leaves out")
-			l.Must(abortOrder(running))
-			shipped(l, "v3")
+			rejected(l, abortOrder(running), "ship --build")
+			if shippedAgain(l, "v1"); len(l.SecretsFor(l.Node("h1"), ServiceName, []string{"new"})) != 1 || l.Svc().PendingSettings() != nil {
+				l.T.Errorf("the remedy leads to %v", l.Svc().Stable())
+			}
 		},
 		"the file is rolled back": func(l *Log) {
 			v2 := shipped(l, "v2")

@@ -40,11 +40,15 @@ func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
 	secrets := append(slices.Clone(s.data.Secrets), secret)
 
 	svc, _ := s.Service(secret.Service)
-	if svc != nil {
+	if svc == nil && !s.hasEveryDurableEntry() {
+		secret.SetAfterLoss, secret.Held = true, !cmd.RollOut
+	} else if svc != nil {
+		secret.Version = max(secret.Version, versionIn(svc.newestRelease().GetRun(), secret.Name).GetVersion()+1) // That one may be lost.
 		spec := proto.CloneOf(svc.Spec)
 		if err := fleet.PinSecrets(spec, secrets); err != nil {
 			return reject(Invalid, "%v", err)
 		}
+		svc.pinLostSecrets(spec.Run, secrets)
 		if !proto.Equal(spec, svc.Spec) || versionIn(svc.Stable().GetRun(), secret.Name) != nil {
 			svc.Spec, svc.SettingsRevision = spec, svc.SettingsRevision+1
 		}
@@ -82,6 +86,17 @@ func (s *State) deleteSecret(by string, req *api.DeleteSecretRequest) error {
 	}
 	s.record(by, "deleted secret %s of %s", req.Name, req.Service)
 	return nil
+}
+
+// ageSecrets follows a loss, in which any secret may have been replaced.
+func (s *State) ageSecrets() {
+	s.data.Secrets = slices.Clone(s.data.Secrets)
+	for i, secret := range s.data.Secrets {
+		if secret.SetAfterLoss {
+			s.data.Secrets[i] = proto.CloneOf(secret)
+			s.data.Secrets[i].SetAfterLoss = false
+		}
+	}
 }
 
 // dropSecrets replaces the list instead of changing it, because a dry run shares it with the real state.

@@ -135,11 +135,10 @@ func (svc *Service) shutsOut(run, given *api.Run, secret string) bool {
 	return fleet.GivesSecretToMore(run, newest, secret)
 }
 
-// keepSecretsOf follows an operator's end of a running rollout. If its last wave has got healthy, hosts keep its secrets. If only an early one
-// has, those go on by themselves, in waves. If none has, they may be why, and wait as they did before.
-func (s *State) keepSecretsOf(svc *Service, r *api.Rollout) {
+// keepSecretsOf follows an operator's end of a running rollout. If its last wave has got healthy, hosts keep its secrets.
+func (s *State) keepSecretsOf(svc *Service, r *api.Rollout, cmd *api.Command) {
 	stage := svc.Stages[r.StageIndex]
-	if at(r.Waves, 0).GetReached() == nil || len(stage.Good) == 0 {
+	if !lastWaveHealthy(r, cmd) || len(stage.Good) == 0 {
 		return
 	}
 	raised := func(older *api.Release) *api.Release {
@@ -148,22 +147,53 @@ func (s *State) keepSecretsOf(svc *Service, r *api.Rollout) {
 		}
 		return s.withNewestSecrets(svc, older, r.Release, nil)
 	}
-	if healthyEverywhere(r) {
-		stage.Good[0] = raised(stage.Good[0])
-		for _, ref := range fleet.SecretRefs(stage.Good[0].Run) {
-			if change := svc.changeOf(ref.Id); change != nil && slices.Contains(r.Revisions, change.Revision) {
-				r.KeptRevisions = append(r.KeptRevisions, change.Revision)
-			}
+	stage.Good[0] = raised(stage.Good[0])
+	for _, ref := range fleet.SecretRefs(stage.Good[0].Run) {
+		if change := svc.changeOf(ref.Id); change != nil && slices.Contains(r.Revisions, change.Revision) {
+			r.KeptRevisions = append(r.KeptRevisions, change.Revision)
 		}
-		for _, w := range stage.Waiting {
-			w.Release = raised(w.Release)
-		}
-		svc.markKeptSecretsShipped()
 	}
-	svc.stopHoldingSecretsOf(r.Release)
+	for _, w := range stage.Waiting {
+		w.Release = raised(w.Release)
+	}
+	svc.markKeptSecretsShipped()
 }
 
-func healthyEverywhere(r *api.Rollout) bool { return OpenWave(r).GetReached() != nil && InLastWave(r) }
+// lastWaveHealthy reports whether hosts have got healthy in a rollout's last wave. One silent host keeps that out of the log, so the
+// leader also says it in the command.
+func lastWaveHealthy(r *api.Rollout, cmd *api.Command) bool {
+	return OpenWave(r) != nil && InLastWave(r) && (OpenWave(r).Reached != nil || cmd.GetMostlyHealthy())
+}
+
+// checkAbortKeepsSecrets refuses an abort that could only give hosts a replaced secret again, or the new one to hosts that are shut out.
+// A later stage's rollout cannot be overtaken, so there an abort is the only way out.
+func (svc *Service) checkAbortKeepsSecrets(r *api.Rollout, cmd *api.Command) error {
+	back := svc.Stable()
+	if r.StageIndex > 0 || back == nil || !lastWaveHealthy(r, cmd) {
+		return nil
+	}
+	for _, ref := range fleet.SecretRefs(back.Run) {
+		if now := versionIn(r.Release.Run, ref.Name); now != nil && now.Id != ref.Id && svc.shutsOut(back.Run, r.Release.Run, ref.Name) {
+			return reject(Conflict, "the settings of rollout %s would give version %d of secret %s to hosts that a later file leaves out: "+
+				"for that build with the newest file, run `fleetwave ship --build %s -s %s --despite-freeze`",
+				back.Rollout, now.Version, ref.Name, fleet.Short(back.Build), svc.Name())
+		}
+	}
+	return nil
+}
+
+// stopHoldingWorkingSecrets follows any rollback of a running rollout. The secrets with which some host has been healthy go on by themselves,
+// in waves, which also shows whether they were at fault. The others may be why no host got healthy, and wait as they did before.
+func (svc *Service) stopHoldingWorkingSecrets(r *api.Rollout, cmd *api.Command) {
+	if at(r.Waves, 0).GetReached() != nil {
+		svc.stopHoldingSecretsOf(r.Release)
+	}
+	for _, id := range cmd.WorkingSecrets {
+		if change := svc.changeOf(id); change != nil {
+			change.Held = false
+		}
+	}
+}
 
 // stopHoldingSecretsOf lets the waiting secrets that some hosts have had with a release go on to the others without a build.
 func (svc *Service) stopHoldingSecretsOf(r *api.Release) {

@@ -160,6 +160,11 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	}
 	wasAbsent := svc == nil || svc.Deleted
 	mayHaveBeenLost := svc == nil && !s.hasEveryDurableEntry() || svc != nil && svc.Deleted && svc.MayRunUnrecorded
+	// After a loss, the rollouts that are in the way of other hosts or stages may have ended long ago. Only keep can tell.
+	var placement *api.Service
+	if !wasAbsent && svc.Loss != nil && (svc.Running() != nil && !proto.Equal(svc.Spec.Hosts, spec.Hosts) || svc.checkNewStages(spec.Stages) != nil) {
+		placement, spec = withPlacement(&api.Service{}, spec), withPlacement(spec, svc.Spec)
+	}
 	switch {
 	case wasAbsent && len(slices.DeleteFunc(s.Services(), (*Service).GetDeleted)) >= maxServices:
 		return nil, reject(Conflict, "the fleet has %d services, which is the limit", maxServices)
@@ -174,6 +179,7 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 				"freeze the service, and wait for it or abort it", spec.Name, r.Id)
 		}
 	}
+	svc.pinLostSecrets(spec.Run, s.data.Secrets)
 	if err := svc.checkSecretsUsable(spec.Run); err != nil {
 		return nil, err
 	}
@@ -197,6 +203,9 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	s.applyForge(svc, spec)
 	s.applySettings(svc, cmd, spec.Run)
 	svc.Spec, svc.Deleted = spec, false
+	if svc.Loss != nil {
+		svc.Loss.Placement = placement
+	}
 	svc.forgetMembers()
 	s.regroup(svc, svc.Running())
 	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(spec.Notify, n.Url) })

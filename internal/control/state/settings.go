@@ -23,7 +23,7 @@ func settingsDigest(run *api.Run) string { return fleet.ReleaseID("", run) }
 // sameSubject reports whether two changes are both of the run section, or both of one secret. The later replaces the earlier.
 func sameSubject(a, b *api.SettingsChange) bool { return a.Secret.GetName() == b.Secret.GetName() }
 
-// enqueue adds a change. An earlier one with the same subject is forgotten, unless hosts have it, are getting it, or are to get it first.
+// enqueue adds the change that an order makes.
 func (s *State) enqueue(svc *Service, cmd *api.Command, change *api.SettingsChange) {
 	change.Revision, change.Author, change.Made, change.Held = svc.SettingsRevision, cmd.By, s.data.Now, !cmd.RollOut
 	if old := svc.latestApplied(); change.Run != nil && old != nil && old.State == api.SettingsChange_STATE_WAITING && !svc.carrying(old) && !goesBefore(old, change) {
@@ -31,6 +31,11 @@ func (s *State) enqueue(svc *Service, cmd *api.Command, change *api.SettingsChan
 			change.Contains = newest(append(slices.Clone(old.Contains), old.Revision), maxContained)
 		}
 	}
+	svc.addChange(change)
+}
+
+// addChange forgets an earlier change with the same subject, unless hosts have it, are getting it, or are to get it first.
+func (svc *Service) addChange(change *api.SettingsChange) {
 	svc.Changes = append(slices.DeleteFunc(svc.Changes, func(old *api.SettingsChange) bool {
 		return sameSubject(old, change) && old.State != api.SettingsChange_STATE_SHIPPED && !svc.carrying(old) && !goesBefore(old, change)
 	}), change)
@@ -52,7 +57,9 @@ func (svc *Service) carrying(change *api.SettingsChange) bool {
 // applySettings takes the run section of a file that is being applied, before that replaces the service's own.
 func (s *State) applySettings(svc *Service, cmd *api.Command, run *api.Run) {
 	latest := svc.latestApplied()
-	if svc.SettingsRevision == 0 || !proto.Equal(svc.Spec.Run, run) || latest.GetState() == api.SettingsChange_STATE_REJECTED {
+	// After a loss, hosts may have other settings than the file on record.
+	mayDiffer := svc.Loss != nil || !proto.Equal(svc.Spec.Run, run) || !sameFile(cmp.Or(latest.GetRun(), svc.Stable().GetRun(), run), run)
+	if svc.SettingsRevision == 0 || mayDiffer || latest.GetState() == api.SettingsChange_STATE_REJECTED {
 		svc.SettingsRevision++
 		s.enqueue(svc, cmd, &api.SettingsChange{Run: run})
 	} else if latest != nil {
@@ -110,6 +117,17 @@ func (svc *Service) waitingChanges() []*api.SettingsChange {
 // unheldChanges returns the changes that need no build, oldest first.
 func (svc *Service) unheldChanges() []*api.SettingsChange {
 	return svc.mayGoTogether(newestWaiting(slices.DeleteFunc(slices.Clone(svc.Changes), isHeld))...)
+}
+
+// changesFor returns the changes that go out with a build that an operator ships. Held ones wait for another build than the stable one,
+// unless this order would take them away from hosts that all have them.
+func (svc *Service) changesFor(build string, cmd *api.Command) []*api.SettingsChange {
+	if build != svc.Stable().GetBuild() || !cmd.GetStartRollout().LeaveHeld {
+		return svc.waitingChanges()
+	}
+	return svc.mayGoTogether(newestWaiting(slices.DeleteFunc(slices.Clone(svc.Changes), func(change *api.SettingsChange) bool {
+		return isHeld(change) && !(svc.carrying(change) && lastWaveHealthy(svc.Running(), cmd))
+	}))...)
 }
 
 // DueChanges returns the changes that are to roll out by themselves now, on the stable build. They go together, unless they
@@ -209,10 +227,7 @@ func (svc *Service) checkSecretsUsable(run *api.Run) error {
 
 // PendingSettings describes the newest settings, if they neither run nor are rolling out. Otherwise it returns nil.
 func (svc *Service) PendingSettings() *api.PendingSettings {
-	newest := svc.Stable()
-	if r := svc.Running(); r != nil && r.StageIndex == 0 {
-		newest = r.Release
-	}
+	newest := svc.newestRelease()
 	if newest == nil || proto.Equal(newest.Run, svc.Spec.Run) {
 		return nil
 	}
@@ -308,11 +323,20 @@ func (svc *Service) rejectChanges(changes []*api.SettingsChange, r *api.Rollout,
 			change.State, change.Alone = api.SettingsChange_STATE_WAITING, true
 			continue
 		}
+		svc.forgetReplacedBy(change)
 		change.State, change.Rollout = api.SettingsChange_STATE_REJECTED, r.Id
 		if change.Run != nil {
 			svc.rejectFilesWith(r.Previous.GetRun(), r, byOperator)
 		}
 	}
+}
+
+// forgetReplacedBy drops the change that was to go before a held one, and never did. It must not take that one's place.
+func (svc *Service) forgetReplacedBy(held *api.SettingsChange) {
+	svc.Changes = slices.DeleteFunc(svc.Changes, func(c *api.SettingsChange) bool {
+		succeeded := svc.Rollout(c.Rollout).GetEnding().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED
+		return sameSubject(c, held) && c.Revision < held.Revision && goesBefore(c, held) && !succeeded
+	})
 }
 
 // rejectFilesWith rejects the other files that could yet go out, if they have all of what a rollout changed in some settings, or any of

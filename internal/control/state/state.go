@@ -251,8 +251,12 @@ func (s *State) changeService(cmd *api.Command) Result {
 	if turnBack && svc.EndedIndex == svc.ChangedIndex {
 		svc.EndedIndex = s.data.Index
 	}
+	rolledBack := running.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK
+	if rolledBack {
+		svc.stopHoldingWorkingSecrets(running, cmd)
+	}
 	s.refresh(svc)
-	if turnBack || RollsBack(cmd) || running.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK {
+	if turnBack || RollsBack(cmd) || rolledBack {
 		svc.RollbackEpoch = svc.Goal.Epoch
 	}
 	if r := svc.Running(); r != nil && r.Id != running.GetId() {
@@ -400,6 +404,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	s.reissueMemberList(func(r *api.MemberList) { r.HostNumberLimit = s.data.SpentHostNumbers })
 	if byOperator {
 		s.data.Tokens = nil // Any of them may have been used, or have expired, in what was lost.
+		s.ageSecrets()
 	}
 	for _, svc := range s.Services() {
 		if byOperator && svc.Deleted {

@@ -181,7 +181,7 @@ func (c *checker) checkChanges(r *api.Rollout) {
 	}
 	newest := marksOf(svc.Spec.Run)[0]
 	for _, mark := range newMarks(r) {
-		goesFirst := c.changes[mark].dueFirst && !succeeded(newest) && (r.Release.Build == r.Previous.GetBuild() || c.changes[newest].undone)
+		goesFirst := c.changes[mark].dueFirst && !succeeded(newest) && r.Release.Build == r.Previous.GetBuild()
 		switch known := c.changes[mark]; {
 		case !succeeded(mark) && !goesFirst && !slices.Contains(marksOf(svc.Spec.Run), mark):
 			c.w.violate("P5", "rollout %s brings the settings %s, which were replaced before they had succeeded", r.Id, mark)

@@ -39,7 +39,7 @@ func (a *app) applyCommand() *cobra.Command {
 		digest := groupDigest(services)
 		if len(services) > 1 {
 			// Version 0.3.0 has left receipts with no digest, and with the name in the first service's key too.
-			if used, err := a.keyIsUsed(ctx, key+"/"+services[0].Name, services[0].Name); err != nil {
+			if used, err := a.keyIsUsed(ctx, partKey(key, "/"+services[0].Name), services[0].Name); err != nil {
 				return err
 			} else if used {
 				digest = nil
@@ -50,7 +50,7 @@ func (a *app) applyCommand() *cobra.Command {
 			// The first has the command's own key, so that a used key is noticed however many services the file has.
 			ownKey := key
 			if i > 0 || len(services) > 1 && digest == nil {
-				ownKey += "/" + service.Name
+				ownKey = partKey(key, "/"+service.Name)
 			}
 			if used, err := a.keyIsUsed(ctx, ownKey, service.Name); err != nil {
 				return err

@@ -19,6 +19,8 @@ import (
 const (
 	// Besides the relays, hostsAskedForGoal hosts are asked, spread over the first hostsListedForGoal.
 	hostsAskedForGoal, hostsListedForGoal = 16, 1000
+	// If some relay has no goal, all hosts are asked, so many at a time.
+	hostsAskedAtOnce = 500
 
 	howToKeep   = "Hosts stay as they are, and every service is frozen. Run `fleetwave keep` to take over what they run now."
 	mayNeedKeep = "If hosts may have had decisions that it lacks, they stay as they are, and `fleetwave status` asks for `fleetwave keep`."
@@ -40,7 +42,7 @@ func (a *app) keepCommand() *cobra.Command {
 			var refusals []error
 			for _, service := range services {
 				order := proto.CloneOf(&request)
-				order.Key, order.Service = key+"-"+service, service
+				order.Key, order.Service = partKey(key, "-"+service), service
 				if err := a.keep(ctx, goals, order); errors.Is(err, errUnheard) {
 					refusals = append(refusals, err)
 				} else if client.Refused(err) {
@@ -88,11 +90,16 @@ func (a *app) keep(ctx context.Context, goals *goalcall.Client, order *api.KeepR
 		nodes = append(nodes, list.Hosts[i*len(list.Hosts)/asked].Node)
 	}
 	said := goals.Ask(ctx, order.Service, nodes)
+	if !order.Recorded && order.Build == "" && !everyRelayHasAGoal(nodes, said) && len(list.Hosts) > asked {
+		if nodes, said, err = a.askEveryHost(ctx, order.Service); err != nil {
+			return err
+		}
+	}
 	order.LastGoal = said.Newest
 	if !order.Recorded && order.Build == "" {
 		if unheard := mayHaveNewerGoal(nodes, said); len(unheard) > 0 {
 			return fmt.Errorf("%w of %s: %s gave no answer. Start them, exclude a host that is gone with `fleetwave hosts exclude`, "+
-				"or choose with --build or --recorded", errUnheard, order.Service, strings.Join(unheard, ", "))
+				"or choose with --build or --recorded", errUnheard, order.Service, fleet.Line(strings.Join(unheard, ", "), fleet.MaxTroubleBytes))
 		}
 		if said.Newest == nil { // No host has ever had the service, so a record without a release is right.
 			record, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: order.Service})
@@ -111,18 +118,49 @@ func (a *app) keep(ctx context.Context, goals *goalcall.Client, order *api.KeepR
 
 var errUnheard = errors.New("too few relays and hosts have said what is the last goal")
 
+func isRelay(n *api.Node) bool { return n.Role == api.Role_ROLE_RELAY }
+
+func everyRelayHasAGoal(asked []*api.Node, said goalcall.Answers) bool {
+	return slices.ContainsFunc(asked, isRelay) && !slices.ContainsFunc(slices.Concat(said.Silent, said.Empty), isRelay)
+}
+
+// askEveryHost asks the relays, and all hosts of a service, for its last goal.
+func (a *app) askEveryHost(ctx context.Context, service string) (asked []*api.Node, said goalcall.Answers, err error) {
+	list, err := a.allHosts(ctx, &api.ListHostsRequest{Service: service}, 0)
+	if err != nil {
+		return nil, said, err
+	}
+	asked = slices.Clone(a.id.Servers(api.Role_ROLE_RELAY))
+	for _, host := range list.Hosts {
+		asked = append(asked, host.Node)
+	}
+	for batch := range slices.Chunk(asked, hostsAskedAtOnce) {
+		goals := goalcall.NewClient(a.id) // It keeps its connections until it is closed.
+		more := goals.Ask(ctx, service, batch)
+		goals.Close()
+		said.Silent, said.Empty = append(said.Silent, more.Silent...), append(said.Empty, more.Empty...)
+		if more.Epoch > said.Epoch {
+			said.Newest, said.Epoch = more.Newest, more.Epoch
+		}
+	}
+	return asked, said, nil
+}
+
 // mayHaveNewerGoal names the silent nodes that the answers cannot do without. Every goal has passed through a relay, so it is enough
-// that each relay still has one. Otherwise only the hosts can tell, and any of them may be the one that heard of a rollback.
+// that each relay still has one. Otherwise only the hosts can tell, and no more may be silent than a success can do without.
 func mayHaveNewerGoal(asked []*api.Node, said goalcall.Answers) (names []string) {
-	isRelay := func(n *api.Node) bool { return n.Role == api.Role_ROLE_RELAY }
-	if slices.ContainsFunc(asked, isRelay) && !slices.ContainsFunc(slices.Concat(said.Silent, said.Empty), isRelay) {
+	if everyRelayHasAGoal(asked, said) {
 		return nil
 	}
-	someHostAnswered := slices.ContainsFunc(asked, func(n *api.Node) bool { return !isRelay(n) && !slices.Contains(said.Silent, n) })
+	hosts := len(slices.DeleteFunc(slices.Clone(asked), isRelay))
+	someHostAnswered := hosts > len(slices.DeleteFunc(slices.Clone(said.Silent), isRelay))
 	for _, n := range said.Silent {
 		if !someHostAnswered || !isRelay(n) && n.ExcludedBecause == "" {
 			names = append(names, n.Name)
 		}
+	}
+	if someHostAnswered && len(names) <= fleet.MayBeMissing(hosts) {
+		return nil
 	}
 	return names
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -29,7 +31,7 @@ func (a *app) shipCommand() *cobra.Command {
 			if chosen := len(args) + min(len(program.image), 1) + min(len(request.Build), 1) + min(len(request.Commit), 1); chosen != 1 {
 				return usageError("give one of PATH, --image, --build and --commit")
 			}
-			request.Key = key
+			request.Key, request.LeaveHeld = key, true
 			return a.ship(ctx, &request, args, &program, detach)
 		})
 	a.serviceFlag(c, &request.Service, "the `service` to roll out")
@@ -52,15 +54,17 @@ func (a *app) ship(ctx context.Context, request *api.StartRolloutRequest, args [
 	var (
 		rollout     *api.Rollout
 		publication *publish.Publication
-		registry    = &notingRegistry{Registry: a.client, app: a}
 	)
 	repeated, err := a.keyIsUsed(ctx, request.Key, "")
 	if err != nil {
 		return err
 	}
+	if err := a.noteBeginning(ctx, request, args); err != nil {
+		return err
+	}
 	if request.Build == "" && request.Commit == "" {
 		defer program.cleanUp()
-		if publication, err = a.register(ctx, registry, request.Service, args, program, view); err != nil {
+		if publication, err = a.register(ctx, a.client, request.Service, args, program, view); err != nil {
 			return err
 		}
 		request.Build = publication.Build
@@ -68,9 +72,7 @@ func (a *app) ship(ctx context.Context, request *api.StartRolloutRequest, args [
 	switch {
 	case repeated:
 	case publication != nil:
-		if err = publication.Upload(ctx, view.uploading); err == nil {
-			err = a.checkNoLaterOrder(ctx, request, registry.before)
-		}
+		err = publication.Upload(ctx, view.uploading)
 	case request.Build != "":
 		err = a.checkStored(ctx, request.Build)
 	}
@@ -103,6 +105,22 @@ func (a *app) ship(ctx context.Context, request *api.StartRolloutRequest, args [
 		go func() { ready <- publication.AwaitReady(ctx) }()
 	}
 	return a.follow(ctx, rollout, ready, detach, view)
+}
+
+// noteBeginning puts the present fleet time into an order, before its program is hashed and uploaded.
+func (a *app) noteBeginning(ctx context.Context, request *api.StartRolloutRequest, paths []string) error {
+	for _, path := range paths { // A mistyped path needs no fleet to show.
+		if _, err := os.Stat(path); err != nil {
+			return explainMissing(err)
+		}
+	}
+	now, err := a.client.GetKeyUse(ctx, &api.GetKeyUseRequest{Service: request.Service})
+	if connect.CodeOf(err) == connect.CodeUnavailable { // Registering explains any other failure better.
+		return refusedError(err)
+	}
+	request.BegunFleetMs = cmp.Or(request.BegunFleetMs, now.GetFleetMs())
+	request.LeaveHeld = request.LeaveHeld && now.GetFleetMs() != 0 // A controller of version 0.3.0, which may lead during an upgrade, would refuse it.
+	return nil
 }
 
 // checkStored refuses a build that was never uploaded in full. If this operator has just registered it, the controllers would take it
@@ -210,8 +228,12 @@ func (a *app) fetchBase(ctx context.Context, service, folder string) []*artifact
 
 func cut(path string) (*artifact.Source, error) {
 	source, err := artifact.CutFinished(path)
+	return source, explainMissing(err)
+}
+
+func explainMissing(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: PATH is the file or folder that your build left", err)
 	}
-	return source, err
+	return err
 }

@@ -50,7 +50,7 @@ func (a *app) upgradeCommand() *cobra.Command {
 				}
 			}
 			if err == nil {
-				_, err = a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key + "-waves", Service: spec})
+				_, err = a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: partKey(key, "-waves"), Service: spec})
 			}
 			if _, chosen := errors.AsType[*exitError](err); chosen {
 				return err
@@ -196,6 +196,10 @@ func describeVersion(version string) string {
 //
 // Another run may have got further since the service was read. So the orders take their keys from the upgrade's, and overtake nothing.
 func (a *app) recordInstalledAgents(ctx context.Context, key, path string) error {
+	request := &api.StartRolloutRequest{Key: partKey(key, "-first"), Service: fleet.AgentService, IfIdle: true, DespiteFreeze: true}
+	if err := a.noteBeginning(ctx, request, nil); err != nil {
+		return err
+	}
 	service, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: fleet.AgentService})
 	if connect.CodeOf(err) != connect.CodeNotFound && err != nil || service.GetGoal().GetStable() != nil {
 		return err
@@ -207,7 +211,7 @@ func (a *app) recordInstalledAgents(ctx context.Context, key, path string) error
 	if err := checkPresence(hosts.Hosts); err != nil {
 		return err
 	}
-	if _, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key + "-setup", Service: fleet.AgentSpec(nil, 0)}); err != nil {
+	if _, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: partKey(key, "-setup"), Service: fleet.AgentSpec(nil, 0)}); err != nil {
 		return err
 	}
 	a.notef("This is the first upgrade, so the installed agents are first recorded as the release to go back to.")
@@ -216,7 +220,6 @@ func (a *app) recordInstalledAgents(ctx context.Context, key, path string) error
 	}
 	aside := *a // Standard output is for the upgrade itself.
 	aside.stdout = a.stderr
-	request := &api.StartRolloutRequest{Key: key + "-first", Service: fleet.AgentService, IfIdle: true, DespiteFreeze: true}
 	err = aside.ship(ctx, request, []string{path}, &programFlags{}, false)
 	if exit, ok := errors.AsType[*exitError](err); ok && exit.code == ExitUnknown {
 		return &exitError{ExitUnknown, fmt.Errorf("the installed agents may still be being recorded, and the upgrade itself has not begun: "+

@@ -97,8 +97,8 @@ func (b *orderBook) RegisterBuild(context.Context, *api.RegisterBuildRequest) (*
 	return &api.RegisterBuildResponse{Stores: []*api.Node{b.store}}, nil
 }
 
-func (*orderBook) ListRollouts(context.Context, *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error) {
-	return new(api.ListRolloutsResponse), nil
+func (neverUpgraded) GetKeyUse(context.Context, *api.GetKeyUseRequest) (*api.GetKeyUseResponse, error) {
+	return new(api.GetKeyUseResponse), nil
 }
 
 func (*orderBook) GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error) {

@@ -67,6 +67,7 @@ func (c *Client) Close() {
 type Answers struct {
 	// Newest is the goal with the highest epoch, or nil. So a node that lies can only fail to help.
 	Newest *api.Signed
+	Epoch  uint64
 	// Silent are the nodes that did not answer, and Empty those that said that they have no goal.
 	Silent, Empty []*api.Node
 }
@@ -84,7 +85,6 @@ func (c *Client) Ask(ctx context.Context, service string, nodes []*api.Node) (sa
 		}
 	}
 	calls.Wait()
-	var epoch uint64
 	for i, signed := range answers {
 		if connect.CodeOf(errs[i]) == connect.CodeDeadlineExceeded {
 			c.silent[nodes[i].Name] = true
@@ -94,8 +94,8 @@ func (c *Client) Ask(ctx context.Context, service string, nodes []*api.Node) (sa
 			said.Empty = append(said.Empty, nodes[i])
 		case signed == nil || c.id.Open(signed, goal) != nil || goal.Service != service:
 			said.Silent = append(said.Silent, nodes[i])
-		case goal.Epoch > epoch:
-			said.Newest, epoch = signed, goal.Epoch
+		case goal.Epoch > said.Epoch:
+			said.Newest, said.Epoch = signed, goal.Epoch
 		}
 	}
 	return said

@@ -13,7 +13,7 @@ def scenario():
     time.sleep(3)
     must_fw('rollback', 'web') if CONTROL else write('/run/flags/crash', '')
     need(ever('b1', 60), 'no host went back')
-    settle(20), show('status', 'web')
+    time.sleep(20), show('status', 'web')
     return any('PW=old' in text for text in tell('at the end'))
 
 

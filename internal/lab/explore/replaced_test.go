@@ -2,7 +2,7 @@ package explore
 
 import "testing"
 
-func TestBugSE46ANewBuildShipsWithSettingsThatWereReplaced(t *testing.T) {
+func TestNoNewBuildShipsWithSettingsThatWereReplaced(t *testing.T) {
 	for _, violation := range Run(56020128, nil, nil).Violations {
 		t.Error(violation)
 	}

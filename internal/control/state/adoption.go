@@ -1,0 +1,243 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file is the plain keep. It brings a record up to the last goal, so that the next goal moves no host. Whatever the record has stays,
+// unless the goal shows that it has been undone or replaced.
+
+func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
+	placement := cmp.Or(svc.Loss.Placement, svc.Spec)
+	stages := stagesIn(last)
+	if err := s.checkPlacement(svc, placement, last, stages); err != nil {
+		return err
+	}
+	inRollout := slices.IndexFunc(stages, func(stage *stageInGoal) bool { return stage.wave != nil })
+	if r := svc.Running(); r != nil && inRollout >= 0 && stages[inRollout].wave.Release.Rollout == r.Id && svc.Loss.Placement == nil {
+		s.adoptWaves(svc, r, stages) // No good release has changed, or it would have ended.
+		return nil
+	}
+
+	recorded := svc.summarise()
+	s.forgetWhatHostsRun(svc, cmd, last)
+	s.recordLostRollbacks(svc, last, stages[0])
+	for i, stage := range slices.Backward(stages) {
+		s.adoptGoodReleases(svc, i, stage)
+	}
+	s.refillGates(svc)
+	svc.StopFirstThrough = last.StopFirstThrough
+	if inRollout >= 0 {
+		s.adoptRollout(svc, inRollout, stages)
+	}
+	s.keepSettings(svc, last, recorded)
+	return nil
+}
+
+// A stageInGoal is what a goal says of one stage.
+type stageInGoal struct {
+	group string
+	// hosts is of no use for the last stage, which has all the others.
+	hosts            *roaring.Bitmap
+	stable, fallback *api.Release
+	olderGood        []string
+	// wave is the assignment of a running rollout, or nil, and othersStay says that the stage has hosts which are not in it.
+	wave       *api.Assignment
+	othersStay bool
+	// waiting are the hosts that have yet to get their turn in that rollout.
+	waiting []byte
+}
+
+// stagesIn reads what Service.assignments has written.
+func stagesIn(goal *api.Goal) (stages []*stageInGoal) {
+	last := &stageInGoal{hosts: roaring.New(), stable: goal.Stable, fallback: goal.Fallback, olderGood: goal.OlderGood}
+	for _, a := range goal.Assignments {
+		stage := at(stages, len(stages)-1)
+		switch {
+		case a.Group == "":
+			stage = last
+		case !strings.HasPrefix(a.Group, fleet.StageGroupPrefix):
+			continue
+		case stage == nil || stage.group != a.Group:
+			stage = &stageInGoal{group: a.Group, hosts: roaring.New(), stable: a.Good.GetStable(), fallback: a.Good.GetFallback(), olderGood: a.OlderGood}
+			stages = append(stages, stage)
+		}
+		stage.hosts.Or(Hosts(a.Hosts))
+		switch {
+		case a.Release.GetRollout() != stage.stable.GetRollout():
+			stage.wave, stage.othersStay = a, stage == last && !a.AllHosts
+		case stage.wave == nil:
+			stage.waiting = a.Hosts
+		default:
+			stage.othersStay = true
+		}
+	}
+	return append(stages, last)
+}
+
+// names reports whether a release on record is among the stage's good ones. A rollback may have given it other secrets since.
+func (stage *stageInGoal) names(r *api.Release) bool {
+	renewed := withVersions(r, func(ref *api.SecretRef) *api.Secret {
+		now := cmp.Or(versionIn(stage.stable.GetRun(), ref.Name), ref)
+		return &api.Secret{Version: now.Version, Id: now.Id}
+	})
+	return codeOf(r) == codeOf(stage.stable) || codeOf(r) == codeOf(stage.fallback) ||
+		slices.Contains(stage.olderGood, r.Id) || slices.Contains(stage.olderGood, renewed.Id)
+}
+
+// withPlacement returns a file with the hosts and stages of another.
+func withPlacement(spec, placement *api.Service) *api.Service {
+	spec = fleet.ShallowCopy(spec)
+	spec.Hosts, spec.Stages = placement.Hosts, placement.Stages
+	return spec
+}
+
+// checkPlacement refuses a goal that came from a service file with other hosts or stages, since the goal that followed would start and stop
+// programs.
+func (s *State) checkPlacement(svc *Service, placement *api.Service, goal *api.Goal, stages []*stageInGoal) error {
+	earlier := stages[:len(stages)-1]
+	sameName := func(a *stageInGoal, b *api.RolloutStage) bool { return a.group == fleet.StageGroupPrefix+b.Name }
+	if !proto.Equal(goal.Hosts, placement.Hosts) || !slices.EqualFunc(earlier, placement.Stages[:max(0, len(placement.Stages)-1)], sameName) {
+		return reject(Conflict, "the hosts or the stages of %s have changed since its record: apply its present file first", svc.Name())
+	}
+	if len(earlier) == 0 {
+		return nil
+	}
+	for _, host := range s.Nodes() {
+		enrolledSince := host.Number > s.data.SpentHostNumbers
+		if host.Role != api.Role_ROLE_HOST || host.Retired || enrolledSince || !fleet.Selects(placement.Hosts, host) {
+			continue
+		}
+		is := cmp.Or(at(earlier, slices.IndexFunc(earlier, func(stage *stageInGoal) bool { return stage.hosts.Contains(host.Number) })), stages[len(earlier)])
+		next := fleet.StageOf(placement.Stages, host)
+		if to := stages[next]; to != is && (to.stable.GetId() != is.stable.GetId() || to.wave != nil || is.wave != nil) {
+			return reject(Conflict, "this would move %s into stage %s of %s, and so to another release: apply the service's present file first, "+
+				"or give the host its present labels", host.Name, placement.Stages[next].Name, svc.Name())
+		}
+	}
+	return nil
+}
+
+// recordLostRollbacks withdraws the successes on record that the last goal shows to have been undone.
+func (s *State) recordLostRollbacks(svc *Service, last *api.Goal, first *stageInGoal) {
+	// A rollback of mere settings bars nothing. It shows in that the goal passes over a release, for an earlier one of the same commit.
+	passedOver := map[uint64]bool{}
+	for i, r := range svc.Good() {
+		passedOver[r.Sequence] = !first.names(r) && slices.ContainsFunc(svc.Good()[i+1:], func(earlier *api.Release) bool {
+			stands := earlier.Sequence == first.fallback.GetSequence() || slices.Contains(first.olderGood, earlier.Id)
+			return earlier.Build == r.Build && earlier.Commit == r.Commit && stands && fleet.Moved(earlier.Run, r.Run) == ""
+		})
+	}
+	undone := func(r *api.Release) bool {
+		return r.Sequence > first.stable.GetSequence() || barredIn(last, r.Build) && svc.Barred(r.Build) == nil || passedOver[r.Sequence]
+	}
+	svc.dropReleases(undone)
+	s.markSuccessesWithdrawn(svc, withdrawal{by: "unknown", comment: "the hosts' goal says so"}, undone)
+	svc.unshipCommits(undone)
+}
+
+// adoptGoodReleases gives a stage the stable release and the fallback that it has in the goal. The later stages must have theirs already.
+func (s *State) adoptGoodReleases(svc *Service, stage int, inGoal *stageInGoal) {
+	record := svc.Stages[stage]
+	record.Good = slices.DeleteFunc(record.Good, func(r *api.Release) bool { return r.Sequence >= inGoal.stable.GetSequence() })
+	record.Waiting, record.Standing, record.Named = nil, nil, nil
+	for _, r := range []*api.Release{inGoal.fallback, inGoal.stable} {
+		if r != nil {
+			previous := at(record.Good, slices.IndexFunc(record.Good, func(good *api.Release) bool { return good.Sequence < r.Sequence }))
+			record.Good = withRelease(record.Good, s.recordLostSuccess(svc, stage, r, previous))
+		}
+	}
+	for _, r := range at(svc.Stages, stage+1).GetGood() {
+		record.Good = withRelease(record.Good, r)
+	}
+	for _, r := range record.Good { // An operator may return to the others, but a commit of theirs may have been reverted.
+		if !inGoal.names(r) && !slices.Contains(record.Reverted, r.Sequence) {
+			record.Reverted = append(record.Reverted, r.Sequence)
+		}
+	}
+}
+
+// adoptBuild sees to it that the build of a release in the goal is on record, and not barred.
+func (s *State) adoptBuild(svc *Service, r *api.Release) {
+	if svc.Build(r.Build) == nil {
+		svc.Builds = append(svc.Builds, &api.Build{Id: r.Build, SizeBytes: r.SizeBytes, Service: svc.Name(), Registered: s.data.Now, Recovered: s.data.Now})
+	}
+	if svc.Barred(r.Build) != nil {
+		s.liftBar(svc, byTrain, r.Build, "it has gone out again since")
+	}
+}
+
+// lostRollout returns what can be known of the rollout of a release in the goal.
+func (s *State) lostRollout(svc *Service, stage int, r, previous *api.Release) *api.Rollout {
+	if svc.Rollout(r.Rollout) != nil { // The record has given it another ending.
+		r = proto.CloneOf(r)
+		r.Rollout = s.newRolloutID(r.Rollout)
+	}
+	toSeq := svc.CommitByID(r.Commit).GetSeq()
+	return &api.Rollout{
+		Id: r.Rollout, Service: svc.Name(), Release: r, Previous: previous, Policy: fleet.PolicyWithoutLogins(svc.Spec.Policy),
+		OrderedBy: "unknown", Accepted: s.data.Now, Stage: at(svc.Spec.Stages, stage).GetName(), StageIndex: uint32(stage),
+		FromSeq: min(svc.ShippedSeq, toSeq), ToSeq: toSeq, SettingsRevision: r.SettingsRevision,
+	}
+}
+
+// recordLostSuccess sees to it that a good release has its build and its rollout on record, so that it can be rolled back like any other.
+func (s *State) recordLostSuccess(svc *Service, stage int, r, previous *api.Release) *api.Release {
+	s.adoptBuild(svc, r)
+	svc.Withdrawn = slices.DeleteFunc(svc.Withdrawn, func(build string) bool { return build == r.Build })
+	if svc.Rollout(r.Rollout).GetEnding().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
+		return r
+	}
+	rollout := s.lostRollout(svc, stage, r, previous)
+	rollout.Ending = s.lostSuccess()
+	svc.Rollouts = append(svc.Rollouts, rollout)
+	svc.markShipped(rollout)
+	return rollout.Release
+}
+
+// adoptRollout lets the rollout that is running in the goal go on, under the policy on record. Its deadline and its bake begin anew.
+func (s *State) adoptRollout(svc *Service, stage int, stages []*stageInGoal) {
+	release, counted := stages[stage].wave.Release, s.CountedIn(svc, stage)
+	s.adoptBuild(svc, release)
+	r := s.lostRollout(svc, stage, release, svc.StableIn(stage))
+	r.Policy, r.SettingsOnly = svc.Spec.Policy, stage == 0 && release.Build == r.Previous.GetBuild()
+	r.CountedHosts, r.HostCount = fleet.EncodeHosts(counted), uint32(counted.GetCardinality())
+	r.CanaryHosts = encodeIfAny(roaring.And(s.outOfCountAsCanaries(svc), s.HostsIn(svc, stage)))
+	r.IgnoredHosts = encodeIfAny(svc.ignoredAmong(s.countableIn(svc, stage)))
+	if stage > 0 {
+		r.FromSeq, r.ToSeq = 0, 0
+	}
+	if stages[stage].othersStay && len(r.Policy.WavesPercent) == 1 { // The policy with its early waves is lost.
+		r.Policy = fleet.ShallowCopy(r.Policy)
+		r.Policy.WavesPercent = []float64{1, 100}
+	}
+	svc.addRollout(r)
+	s.adoptWaves(svc, r, stages)
+}
+
+// adoptWaves opens the waves that the goal shows to be open.
+func (s *State) adoptWaves(svc *Service, r *api.Rollout, stages []*stageInGoal) {
+	stage, waves := stages[r.StageIndex], len(r.Policy.WavesPercent)
+	svc.WaveHosts, svc.Turns = nil, nil
+	if stage.othersStay {
+		hosts := roaring.And(Hosts(stage.wave.Hosts), s.Members(svc))
+		svc.WaveHosts = fleet.EncodeHosts(hosts)
+		for waves--; waves > 1 && WaveSize(r, waves-1) > int(hosts.GetCardinality()); {
+			waves--
+		}
+	}
+	for len(r.Waves) < waves {
+		r.Waves = append(r.Waves, &api.Wave{Size: uint32(WaveSize(r, len(r.Waves))), Opened: s.data.Now})
+	}
+	if stage.waiting != nil {
+		svc.Turns = &api.Turns{Waiting: encodeIfAny(roaring.And(Hosts(stage.waiting), s.Members(svc)))}
+	}
+}

@@ -1,0 +1,70 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// The goal is all that outlasts the loss of the controllers. So it lists a service's latest bars and successes, although hosts have no use
+// for them.
+
+const (
+	// listedInGoal is how many of each it lists. A service that ships every half hour has that many rollouts in over two days.
+	listedInGoal = 128
+	successBytes = 6
+)
+
+func (svc *Service) recentBars() (digests []byte) {
+	for _, bar := range svc.Bars[max(0, len(svc.Bars)-listedInGoal):] {
+		digests = append(digests, oldBarOf(bar.Build)...)
+	}
+	return digests
+}
+
+func successDigest(rollout string) []byte {
+	sum := sha256.Sum256([]byte(rollout))
+	return sum[:successBytes]
+}
+
+func (svc *Service) recentSuccesses() (digests []byte) {
+	for _, r := range svc.Rollouts[max(0, len(svc.Rollouts)-listedInGoal):] {
+		if r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
+			digests = append(digests, successDigest(r.Id)...)
+		}
+	}
+	return digests
+}
+
+func listsDigest(digests, wanted []byte) bool {
+	for digest := range slices.Chunk(digests, len(wanted)) {
+		if bytes.Equal(digest, wanted) {
+			return true
+		}
+	}
+	return false
+}
+
+func listsSuccess(goal *api.Goal, rollout string) bool {
+	return listsDigest(goal.GetRecentSuccesses(), successDigest(rollout))
+}
+
+func barredIn(goal *api.Goal, build string) bool {
+	return slices.Contains(goal.GetWithdrawn(), build) || listsDigest(goal.GetRecentBars(), oldBarOf(build))
+}
+
+// recoverBars takes over the bars that a goal lists and the record lacks.
+func (svc *Service) recoverBars(goal *api.Goal) {
+	known := map[string]bool{}
+	for _, bar := range svc.Bars {
+		known[string(oldBarOf(bar.Build))] = true
+	}
+	for digest := range slices.Chunk(goal.GetRecentBars(), oldBarBytes) {
+		if offset, found := svc.findOldDigest(digest); !found && !known[string(digest)] && len(digest) == oldBarBytes {
+			svc.OldBars = slices.Insert(svc.OldBars, offset, digest...)
+		}
+	}
+	svc.dropReleases(func(r *api.Release) bool { return barredIn(goal, r.Build) && svc.Barred(r.Build) != nil })
+}
