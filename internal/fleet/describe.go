@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -21,6 +22,10 @@ func DescribeService(s *api.Service) map[string]string {
 	sections := map[string]map[string]string{"source.": describeFields(s.Source), "run.": DescribeSettings(s.Run), "rollout.": describeFields(s.Policy)}
 	if s.StartFirstStated {
 		sections["run."]["replace"], s.StartFirstStated = "start-first", false
+	}
+	if s.Source.GetWithoutTags() {
+		delete(sections["source."], "without_tags")
+		sections["source."]["tags"] = "false"
 	}
 	hosts := DescribeSelector(s.Hosts)
 	s.Source, s.Run, s.Policy, s.Hosts = nil, nil, nil, nil
@@ -65,10 +70,21 @@ func DifferingKeys(before, after map[string]string) []string {
 	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return before[key] == after[key] })
 }
 
+// KeyInFile returns the service file's key for a field of the API.
+func KeyInFile(field string) string {
+	field = strings.TrimSuffix(field, "_ms")
+	return cmp.Or(renamedFields[field], field)
+}
+
+var renamedFields = map[string]string{
+	"build_command": "build", "verify_command": "verify", "build_timeout": "timeout", "token_secret": "token", "http_path": "http",
+	"waves_percent": "waves", "comparisons": "compare", "max_unavailable_per_rack": "max_unavailable.per_rack",
+}
+
 func describeFields(m proto.Message) map[string]string {
 	described := map[string]string{}
 	for field, value := range m.ProtoReflect().Range {
-		described[strings.TrimSuffix(string(field.Name()), "_ms")] = describeField(field, value)
+		described[KeyInFile(string(field.Name()))] = describeField(field, value)
 	}
 	return described
 }
@@ -97,7 +113,7 @@ func describeValue(field protoreflect.FieldDescriptor, value protoreflect.Value)
 		var parts []string
 		for i, fields := 0, field.Message().Fields(); i < fields.Len(); i++ {
 			if inner := fields.Get(i); value.Message().Has(inner) {
-				parts = append(parts, strings.TrimSuffix(string(inner.Name()), "_ms")+": "+describeField(inner, value.Message().Get(inner)))
+				parts = append(parts, KeyInFile(string(inner.Name()))+": "+describeField(inner, value.Message().Get(inner)))
 			}
 		}
 		return "{" + strings.Join(parts, ", ") + "}"

@@ -189,9 +189,10 @@ func (r *canaryRun) decide() *ending {
 	}
 	switch {
 	case r.failedAt != 0 && (everywhere || r.now() >= r.failedAt+failureGrace):
+		names := strings.Join(r.someNames(failed), ", ")
 		return &ending{
 			Result: api.CanaryRun_RESULT_FAILED, FailedHosts: fleet.EncodeHosts(failed), FailedAtStart: !r.wasHealthyOn(failed),
-			Reason: fmt.Sprintf("the build failed on the canaries %s (%s)", strings.Join(r.someNames(failed), ", "), r.failedBecause),
+			Reason: fmt.Sprintf("the build failed on the canaries %s (%s)", names, strings.TrimPrefix(r.failedBecause, names+": ")),
 		}
 	case r.failedAt != 0:
 		return nil

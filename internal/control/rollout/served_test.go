@@ -162,3 +162,31 @@ func TestTheTimeOfARolloutThatWasUndoneIsNoQueueing(t *testing.T) {
 		t.Errorf("it baked for %d ms, and now where says %v", baked, r.whereIs("bad"))
 	}
 }
+
+func TestACulpritThatWasRolledBackWithItsFixNeedsNoOther(t *testing.T) {
+	r := newRig(t, 3, nil)
+	r.shipEach("good")
+	r.crashes = is("bad")
+	r.mergeAndBuild("bad")
+	r.runUntil("a culprit", func() bool { return len(r.status().Culprits) > 0 })
+	r.shipEach("fix")
+	r.runFor(5 * time.Minute)
+	r.order(rollback())
+	if r.runFor(time.Minute); len(r.status().Culprits) > 0 || r.status().NeedsFix {
+		t.Errorf("the culprits are %v", r.status().Culprits)
+	}
+}
+
+func TestACanaryIsFailingJustAfterItsRunHasFailed(t *testing.T) {
+	r := newCanaryRig(t, 2, 1)
+	r.crashes = is("bad")
+	r.lie = func(a *api.Aggregate) { a.Troubles = map[uint32]string{1: "it crashed", 2: "it crashed"} }
+	r.land("bad")
+	r.runUntil("a failure", func() bool { return len(r.runsOf("bad")) > 0 && r.runsOf("bad")[0].Ended != nil })
+	if run := r.runsOf("bad")[0]; strings.Count(run.Reason, run.FailedOn[0]) != 1 {
+		t.Errorf("the reason is: %s", run.Reason)
+	}
+	if r.runFor(time.Minute); r.leader.Failing(r.Svc()).IsEmpty() {
+		t.Error("no host is failing")
+	}
+}

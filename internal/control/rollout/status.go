@@ -169,7 +169,7 @@ func listCommits(status *api.ServiceStatus, svc *state.Service) {
 			continue
 		}
 		status.QueuedCommits++
-		if e.CulpritBecause != "" {
+		if shippedWithItsFix := withdrawnCarrier(svc, e.Commit) != nil; e.CulpritBecause != "" && !shippedWithItsFix {
 			add(&status.Culprits, e.Commit)
 		}
 		switch e.HoldReason() {
@@ -285,17 +285,35 @@ func (sets hostSets) within(part *roaring.Bitmap) *api.Counts {
 // Troubled returns the members of a service that are silent, or not healthy on what the goal assigns them.
 func (s statusReader) Troubled(svc *state.Service) *roaring.Bitmap { return s.hostsOffGoal(svc) }
 
-// Failing returns the hosts that report, and on which the newest rollout has failed or that are not healthy on their goal.
+// Failing returns the hosts that report, and on which the newest rollout or a recent canary run has failed, or that are not healthy on their goal.
 func (s statusReader) Failing(svc *state.Service) *roaring.Bitmap {
 	failed := roaring.New()
 	// Hosts forget a rollout once it is rolled back, but the leader that ran it still has its evidence.
 	if p := s.service(svc.Name()).progress; p != nil && p.Id == svc.Latest().GetId() {
 		failed = roaring.And(p.failed, s.reports.Present())
 	}
+	failed.Or(roaring.And(s.lastFailedCanaries(svc), s.reports.Present()))
 	if svc.Running() != nil {
 		return failed // The other hosts that are off their goal are still switching.
 	}
 	return roaring.Or(failed, roaring.And(s.hostsOffGoal(svc), s.reports.Present()))
+}
+
+// lastFailedCanaries returns the hosts on which the last run to fail did so, if that is recent. They have gone on to other builds.
+func (s statusReader) lastFailedCanaries(svc *state.Service) *roaring.Bitmap {
+	const recent = 15 * time.Minute
+	hosts := roaring.New()
+	for _, run := range slices.Backward(svc.CanaryRuns) {
+		if !hosts.IsEmpty() || s.now() > fleet.Millis(run.Ended.GetFleetMs())+recent {
+			break
+		}
+		for _, name := range run.FailedOn {
+			if host := s.state.Node(name); host != nil {
+				hosts.Add(host.Number)
+			}
+		}
+	}
+	return hosts
 }
 
 // InWaves returns the hosts that are assigned the release of the running rollout.
@@ -371,7 +389,7 @@ func (s statusReader) HostStatus(host *api.Node, services []*state.Service) *api
 // needs a fix, whether or not a culprit is ever named, although the train may still be trying the commits in between.
 func failsOnTopOfAFault(svc *state.Service) bool {
 	head := svc.Line().Head()
-	if head == nil || head.Status != judge.Barred || head.Fault == nil {
+	if head == nil || head.Status != judge.Barred || head.Fault == nil || withdrawnCarrier(svc, head.Commit) != nil {
 		return false
 	}
 	fault := head.Fault

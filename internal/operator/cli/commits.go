@@ -271,7 +271,12 @@ func (a *app) commitsCommand() *cobra.Command {
 			for _, c := range list.Commits {
 				t.add(short(c.Id), briefly(c.Seen), short(c.Build), shorten(c.Subject, min(maxSubjectWidth, screenColumns()/3)), commitState(c, bars[c.Build]))
 			}
-			return a.showf(list, "%s", t.oneLineEach("`fleetwave where COMMIT`", "BUILD"))
+			return a.show(list, func() {
+				a.printf("%s", t.oneLineEach("`fleetwave where COMMIT`", "BUILD"))
+				if len(list.Commits) > 0 && list.Commits[0].Seq > 1 {
+					a.notef("These are the newest %d of %d. Give --limit for more.", len(list.Commits), list.Commits[len(list.Commits)-1].Seq)
+				}
+			})
 		}))
 	limitFlag(c, &limit, 20)
 	return a.onService(c)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -39,6 +40,7 @@ type programLogs struct {
 	labelled bool
 
 	http     *http.Client
+	stream   io.Writer // for one host that is followed
 	printing sync.Mutex
 }
 
@@ -61,6 +63,7 @@ func (a *app) programLogCommand() *cobra.Command {
 
 func (l *programLogs) run(ctx context.Context, args []string) error {
 	l.hosts.Service, l.labelled = args[0], len(args) == 1
+	l.stream = inWholeCharacters(logWriter{l.app})
 	l.http = wire.HTTPClient(l.id, api.Role_ROLE_HOST)
 	defer l.http.CloseIdleConnections()
 	if len(args) > 1 {
@@ -143,8 +146,10 @@ func (l *programLogs) write(host string, text []byte) (unfinished []byte) {
 	l.printing.Lock()
 	defer l.printing.Unlock()
 	if !l.labelled {
-		if len(text) > 0 || !l.follow {
+		if !l.follow {
 			_, _ = logWriter{l.app}.Write(text)
+		} else if len(text) > 0 {
+			_, _ = l.stream.Write(text)
 		}
 		return nil
 	}

@@ -226,7 +226,9 @@ func (p *progress) moved() string {
 		sentences = append(sentences, fmt.Sprintf("Uploaded %s of %s.", size(u.Sent), size(u.Total)))
 	}
 	// The agents that received an upgrade have been replaced by now, and their counts have gone with them.
-	if text := describeShare(p.status.GetFlow()); text != "" && bringsBuild(p.rollout) && p.status.Service != fleet.AgentService {
+	// Hosts count bytes by build, so if an operator ships one that needs no upload, those may be from an earlier rollout.
+	shippedAgain := p.rollout.GetOrderedBy() != "" && p.rollout.GetChosenBecause() == "" && p.upload.Sent == 0
+	if text := describeShare(p.status.GetFlow()); text != "" && !shippedAgain && bringsBuild(p.rollout) && p.status.Service != fleet.AgentService {
 		sentences = append(sentences, text)
 	}
 	return strings.Join(sentences, " ")

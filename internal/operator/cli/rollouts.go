@@ -27,6 +27,9 @@ func (a *app) historyCommand() *cobra.Command {
 			}
 			return a.show(list, func() {
 				a.printf("%s", historyTable(list.Rollouts))
+				if limit > 0 && len(list.Rollouts) >= int(limit) {
+					a.notef("These are the newest %d. Give --limit for any older ones.", limit)
+				}
 				if len(args) > 0 {
 					a.printWaysBack(a.fetchService(ctx, args[0]))
 				}
@@ -100,8 +103,8 @@ func (a *app) printRollout(r *api.Rollout) {
 			t.add("", change.String())
 		}
 	}
-	if r.ToSeq > r.FromSeq {
-		t.add("Carries", count(int(r.ToSeq-r.FromSeq), "commit"))
+	if carried := int(r.ToSeq) - int(r.FromSeq) - len(r.Release.GetWithout()) + len(r.Previous.GetWithout()); r.ToSeq > 0 && carried > 0 {
+		t.add("Carries", count(carried, "commit"))
 	}
 	if r.ChosenBecause != "" {
 		t.add("Chosen because", r.ChosenBecause)

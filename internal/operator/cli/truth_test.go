@@ -37,3 +37,31 @@ func TestTheVotersAreNotTakenFromAControllerWithAnOldDisk(t *testing.T) {
 		t.Errorf("they are taken from %v", got)
 	}
 }
+
+func TestACulpritThatIsLeftOutHoldsNothingUp(t *testing.T) {
+	for guard, want := range map[api.Hold_Guard]string{api.Hold_GUARD_UNSPECIFIED: "waiting for a fix", api.Hold_GUARD_IN_ORDER: "held up (see above)"} {
+		s := &api.ServiceStatus{Service: "app", NeedsFix: true, WaitingFor: "a fix", Culprits: []*api.Commit{{Hold: &api.Hold{Guard: guard}}}}
+		if got := serviceState(s, diagnosis.Diagnose(nil, []*api.ServiceStatus{s}), 0); got != want {
+			t.Errorf("with %v the state is %q", guard, got)
+		}
+	}
+}
+
+func TestChangesAreNamedByTheFilesKeys(t *testing.T) {
+	before := &api.Service{Source: &api.Source{}, Policy: &api.Policy{}}
+	after := &api.Service{Source: &api.Source{BuildCommand: "make", BuildTimeoutMs: 1, WithoutTags: true}, Policy: &api.Policy{WavesPercent: []float64{100}}}
+	var keys []string
+	for _, change := range diffServices(before, after) {
+		keys = append(keys, change.Key)
+	}
+	if got := strings.Join(keys, " "); got != "rollout.waves source.build source.tags source.timeout" {
+		t.Errorf("the keys are %s", got)
+	}
+}
+
+func TestTheBytesOfAnEarlierRolloutAreNotSaidToHaveMoved(t *testing.T) {
+	p := &progress{rollout: &api.Rollout{OrderedBy: "ann"}, status: &api.ServiceStatus{Flow: &api.Flow{DoneBytes: 100, WanBytes: 100}}}
+	if got := p.moved(); got != "" {
+		t.Errorf("without an upload it says %q", got)
+	}
+}

@@ -207,7 +207,9 @@ func badCommits(s *api.ServiceStatus) (problems []Problem) {
 			Next: "`fleetwave commits " + s.Service + "`",
 		}}
 	}
-	if s.NeedsFix && len(problems) > 0 {
+	inTheWay := func(c *api.Commit) bool { return c.Hold == nil || c.Hold.Guard != api.Hold_GUARD_UNSPECIFIED }
+	allLeftOut := len(s.Culprits) > 0 && !slices.ContainsFunc(s.Culprits, inTheWay)
+	if s.NeedsFix && len(problems) > 0 && !allLeftOut {
 		problems[0].HoldsUp = []string{s.Service}
 	}
 	return problems
