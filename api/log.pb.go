@@ -128,7 +128,6 @@ type Command struct {
 	//	*Command_Enrol
 	//	*Command_Introduce
 	//	*Command_MoveNode
-	//	*Command_RecoverHost
 	//	*Command_ChangeNode
 	//	*Command_CreateToken
 	//	*Command_SetLimits
@@ -432,15 +431,6 @@ func (x *Command) GetMoveNode() *Node {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_MoveNode); ok {
 			return x.MoveNode
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetRecoverHost() *Node {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_RecoverHost); ok {
-			return x.RecoverHost
 		}
 	}
 	return nil
@@ -1002,11 +992,6 @@ type Command_MoveNode struct {
 	MoveNode *Node `protobuf:"bytes,13,opt,name=move_node,json=moveNode,proto3,oneof"`
 }
 
-type Command_RecoverHost struct {
-	// Records again a host that a restore has forgotten, as its certificate describes it.
-	RecoverHost *Node `protobuf:"bytes,5900,opt,name=recover_host,json=recoverHost,proto3,oneof"`
-}
-
 type Command_ChangeNode struct {
 	ChangeNode *ChangeNodeRequest `protobuf:"bytes,14,opt,name=change_node,json=changeNode,proto3,oneof"`
 }
@@ -1269,8 +1254,6 @@ func (*Command_Enrol) isCommand_Kind() {}
 func (*Command_Introduce) isCommand_Kind() {}
 
 func (*Command_MoveNode) isCommand_Kind() {}
-
-func (*Command_RecoverHost) isCommand_Kind() {}
 
 func (*Command_ChangeNode) isCommand_Kind() {}
 
@@ -5227,7 +5210,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xd1$\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x97$\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -5259,8 +5242,7 @@ const file_log_proto_rawDesc = "" +
 	"\x11merge_member_list\x18\x84\x02 \x01(\v2\x18.fleetwave.v1.MemberListH\x00R\x0fmergeMemberList\x120\n" +
 	"\x05enrol\x18\v \x01(\v2\x18.fleetwave.v1.EnrolmentsH\x00R\x05enrol\x122\n" +
 	"\tintroduce\x18\f \x01(\v2\x12.fleetwave.v1.NodeH\x00R\tintroduce\x121\n" +
-	"\tmove_node\x18\r \x01(\v2\x12.fleetwave.v1.NodeH\x00R\bmoveNode\x128\n" +
-	"\frecover_host\x18\x8c. \x01(\v2\x12.fleetwave.v1.NodeH\x00R\vrecoverHost\x12B\n" +
+	"\tmove_node\x18\r \x01(\v2\x12.fleetwave.v1.NodeH\x00R\bmoveNode\x12B\n" +
 	"\vchange_node\x18\x0e \x01(\v2\x1f.fleetwave.v1.ChangeNodeRequestH\x00R\n" +
 	"changeNode\x128\n" +
 	"\fcreate_token\x18\x0f \x01(\v2\x13.fleetwave.v1.TokenH\x00R\vcreateToken\x125\n" +
@@ -5832,138 +5814,137 @@ var file_log_proto_depIdxs = []int32{
 	3,   // 9: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
 	48,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
 	48,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	48,  // 12: fleetwave.v1.Command.recover_host:type_name -> fleetwave.v1.Node
-	51,  // 13: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
-	5,   // 14: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	52,  // 15: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	53,  // 16: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	54,  // 17: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	55,  // 18: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	56,  // 19: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	57,  // 20: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	58,  // 21: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	58,  // 22: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	58,  // 23: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	59,  // 24: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	60,  // 25: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	61,  // 26: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	62,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	6,   // 28: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	63,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	64,  // 30: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	65,  // 31: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	8,   // 32: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
-	8,   // 33: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	66,  // 34: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	67,  // 35: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
-	67,  // 36: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
-	37,  // 37: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	68,  // 38: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	13,  // 39: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	69,  // 40: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	26,  // 41: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	70,  // 42: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	9,   // 43: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	10,  // 44: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	11,  // 45: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	14,  // 46: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	13,  // 47: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	71,  // 48: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	72,  // 49: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	73,  // 50: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	15,  // 51: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	16,  // 52: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	17,  // 53: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	31,  // 54: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	48,  // 55: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	74,  // 56: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	29,  // 57: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	75,  // 58: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	75,  // 59: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	12,  // 60: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	48,  // 61: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	50,  // 62: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 63: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	48,  // 64: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	76,  // 65: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	46,  // 66: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	77,  // 67: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	39,  // 68: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	46,  // 69: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	40,  // 70: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	78,  // 71: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	41,  // 72: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	42,  // 73: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	16,  // 74: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	43,  // 75: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	46,  // 76: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	46,  // 77: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	79,  // 78: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	80,  // 79: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 80: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	46,  // 81: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	48,  // 82: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 83: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	50,  // 84: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	22,  // 85: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	34,  // 86: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	81,  // 87: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	81,  // 88: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	60,  // 89: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	82,  // 90: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 91: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	35,  // 92: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	57,  // 93: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	49,  // 94: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	83,  // 95: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	84,  // 96: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	63,  // 97: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	33,  // 98: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	85,  // 99: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 100: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	38,  // 101: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	23,  // 102: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	24,  // 103: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	44,  // 104: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	32,  // 105: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	20,  // 106: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	31,  // 107: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	19,  // 108: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	86,  // 109: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18,  // 110: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	87,  // 111: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	30,  // 112: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	27,  // 113: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	25,  // 114: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	36,  // 115: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	57,  // 116: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	88,  // 117: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	89,  // 118: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	60,  // 119: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	45,  // 120: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	89,  // 121: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	88,  // 122: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 123: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	88,  // 124: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	88,  // 125: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	46,  // 126: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	86,  // 127: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	87,  // 128: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	85,  // 129: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	85,  // 130: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	78,  // 131: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	46,  // 132: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	90,  // 133: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	48,  // 134: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	85,  // 135: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	91,  // 136: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	86,  // 137: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	88,  // 138: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	139, // [139:139] is the sub-list for method output_type
-	139, // [139:139] is the sub-list for method input_type
-	139, // [139:139] is the sub-list for extension type_name
-	139, // [139:139] is the sub-list for extension extendee
-	0,   // [0:139] is the sub-list for field type_name
+	51,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	5,   // 13: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
+	52,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	53,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	54,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	55,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	56,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	57,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	58,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	58,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	58,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	59,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	60,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	61,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	62,  // 26: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	6,   // 27: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	63,  // 28: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	64,  // 29: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	65,  // 30: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	8,   // 31: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
+	8,   // 32: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	66,  // 33: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	67,  // 34: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	67,  // 35: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	37,  // 36: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	68,  // 37: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	13,  // 38: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	69,  // 39: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	26,  // 40: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	70,  // 41: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	9,   // 42: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	10,  // 43: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	11,  // 44: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	14,  // 45: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	13,  // 46: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	71,  // 47: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	72,  // 48: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	73,  // 49: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	15,  // 50: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	16,  // 51: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	17,  // 52: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	31,  // 53: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	48,  // 54: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	74,  // 55: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	29,  // 56: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	75,  // 57: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	75,  // 58: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	12,  // 59: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	48,  // 60: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	50,  // 61: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 62: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	48,  // 63: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	76,  // 64: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	46,  // 65: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	77,  // 66: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	39,  // 67: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	46,  // 68: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	40,  // 69: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	78,  // 70: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	41,  // 71: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	42,  // 72: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	16,  // 73: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	43,  // 74: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	46,  // 75: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	46,  // 76: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	79,  // 77: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	80,  // 78: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 79: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	46,  // 80: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	48,  // 81: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 82: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	50,  // 83: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	22,  // 84: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	34,  // 85: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	81,  // 86: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	81,  // 87: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	60,  // 88: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	82,  // 89: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 90: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	35,  // 91: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	57,  // 92: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	49,  // 93: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	83,  // 94: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	84,  // 95: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	63,  // 96: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	33,  // 97: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	85,  // 98: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 99: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	38,  // 100: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	23,  // 101: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	24,  // 102: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	44,  // 103: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	32,  // 104: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	20,  // 105: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	31,  // 106: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	19,  // 107: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	86,  // 108: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18,  // 109: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	87,  // 110: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	30,  // 111: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	27,  // 112: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	25,  // 113: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	36,  // 114: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	57,  // 115: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	88,  // 116: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	89,  // 117: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	60,  // 118: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	45,  // 119: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	89,  // 120: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	88,  // 121: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 122: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	88,  // 123: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	88,  // 124: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	46,  // 125: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	86,  // 126: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	87,  // 127: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	85,  // 128: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	85,  // 129: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	78,  // 130: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	46,  // 131: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	90,  // 132: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	48,  // 133: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	85,  // 134: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	91,  // 135: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	86,  // 136: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	88,  // 137: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	138, // [138:138] is the sub-list for method output_type
+	138, // [138:138] is the sub-list for method input_type
+	138, // [138:138] is the sub-list for extension type_name
+	138, // [138:138] is the sub-list for extension extendee
+	0,   // [0:138] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -5980,7 +5961,6 @@ func file_log_proto_init() {
 		(*Command_Enrol)(nil),
 		(*Command_Introduce)(nil),
 		(*Command_MoveNode)(nil),
-		(*Command_RecoverHost)(nil),
 		(*Command_ChangeNode)(nil),
 		(*Command_CreateToken)(nil),
 		(*Command_SetLimits)(nil),

@@ -6,12 +6,21 @@
 
 **Cause.** A controller that is cut off sees the same as one whose peers are gone. Empty controllers that nobody reaches see the same as at a first installation. A restore forgets newer hosts, whose certificates stay good.
 
-**Fix.** Only the token is mended: see [SE19](SE19-a-restore-revived-tokens.md). For the rest these were weighed, and none was built.
+**Fix.** At first only the token was mended: see [SE19](SE19-a-restore-revived-tokens.md). For the rest these were weighed, and none was built.
 
 - To refuse a restore unless every store can be fenced would also refuse it in a fire that took a store. It needs a way to declare stores gone.
 - To found a fleet only on a further order would make the first installation harder. The admin's own member list could show the past, but not to a caller of the API.
 - To shut forgotten hosts out would keep rollbacks from them while their programs run. Taking them back from their certificates is better, and needs relays to report them.
 
-**Cost.** Those three stay open.
+Then each was built in another form.
 
-**Test.** `TestARestoreRevivesNoToken`.
+- While most voters are silent, a restore asks the stores twice. It is refused if one is still being marked, or is silent and not named with `--stores-down`.
+- Every first installation begins with a token, so that is the further order, and costs nothing. Until then the controllers take no service, access file, limit or rotation, and give no backup, which would have replaced the real one.
+- After a restore every host renews its certificate, and the leader records one whose name and number are free. A relay could not report them: one that has stayed up still has them in its directory.
+
+**What is left.** A majority that is cut off from every store, too, looks just like one that has burnt, and a restore is then carried out. So is one on a first identity folder that no relay or store has reached. When the network heals, one side's orders are lost.
+An admin who creates a token on empty controllers still founds a fleet. A forgotten host that never renews, such as a thief's copy, cannot be revoked by name.
+
+**Cost.** A restore without a majority takes 1.5 to 5.5 s longer, and may need the flag. After one, all hosts renew, 200 a second.
+
+**Test.** `TestARestoreRevivesNoToken`, `TestARestoreIsRefusedWhileTheOthersMayBeRunningTheFleet`, `empty-controllers-confirm-nothing.txtar` and `restore-recovers-a-host.txtar`.

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -124,7 +125,7 @@ func (m membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Cred
 	// Take the authority before the check below. Otherwise the first rotation could come between the two, and an admin
 	// who is not on record would get a certificate under the new keys.
 	authority := t.Identity.Authority()
-	if err := t.keepLabels(who); err != nil {
+	if err := cmp.Or(t.recoverHost(who), t.keepLabels(who)); err != nil {
 		return nil, err
 	}
 	n, err := read(ctx, func(t *term) (*api.Node, uint64, error) {
@@ -148,6 +149,18 @@ func (m membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Cred
 		return nil, err
 	}
 	return t.credentials(authority, n)
+}
+
+// recoverHost puts a host on record again, if a restore has forgotten it. Otherwise it could be neither counted nor revoked.
+func (t *term) recoverHost(who *api.Node) error {
+	var forgotten bool
+	if t.locked(func() { forgotten = t.state.ForgottenHost(who) != nil }); !forgotten {
+		return nil
+	}
+	if out := t.submit(&api.Command{Kind: &api.Command_Introduce{Introduce: who}}); out.Err != nil {
+		return connect.NewError(connect.CodeUnavailable, out.Err)
+	}
+	return nil
 }
 
 // renewWithoutLeader serves an admin whose certificate has lapsed, and who may be the only one who can bring a leader back.

@@ -61,9 +61,13 @@ func (s *State) AdmitCaller(who *api.Node) (introduce bool, err error) {
 	return s.isFounder(who), s.CheckRecord(who)
 }
 
-// introduce records a founder, which has a certificate without having enrolled.
+// introduce records a founder, which has a certificate without having enrolled, or a host whose enrolment has been lost.
 func (s *State) introduce(n *api.Node) {
-	if s.byName[n.GetName()] != nil || n.GetRole() == api.Role_ROLE_HOST {
+	if n.GetRole() == api.Role_ROLE_HOST {
+		s.recoverHost(n)
+		return
+	}
+	if s.byName[n.GetName()] != nil {
 		return
 	}
 	n = proto.CloneOf(n)

@@ -167,6 +167,28 @@ func (s *State) enrol(n *api.Node) *api.Node {
 	return n
 }
 
+// ForgottenHost returns the record for the holder of a certificate, if that is a host which enrolled in entries that have been lost, and
+// nothing has taken its place. Otherwise it returns nil.
+func (s *State) ForgottenHost(who *api.Node) *api.Node {
+	// A thief of the fleet's former keys can make any certificate.
+	genuine := who.GetRole() == api.Role_ROLE_HOST && who.Generation == s.data.MemberList.Keys.GetGeneration()
+	if !genuine || s.byName[who.Name] != nil || who.Number == 0 || who.Number > s.data.SpentHostNumbers || s.Host(who.Number) != nil ||
+		s.Revoked(who.PublicKey) || s.revoked.serials.Contains(fleet.KeySerial(who)) || checkNode(who) != nil {
+		return nil
+	}
+	return &api.Node{
+		Name: who.Name, Role: who.Role, Region: who.Region, Rack: who.Rack, Address: who.Address, Number: who.Number,
+		Labels: who.Labels, LabelsVersion: who.LabelsVersion, PublicKey: who.PublicKey, KeySerial: who.KeySerial,
+	}
+}
+
+func (s *State) recoverHost(who *api.Node) {
+	if n := s.ForgottenHost(who); n != nil {
+		s.putNode(n)
+		s.recordRoutine(n.Name, "is on record again as a host in %s, after a restore had forgotten it", n.Region)
+	}
+}
+
 func (s *State) nextNumber() uint32 { return max(uint32(len(s.byNumber)), s.data.SpentHostNumbers+1) }
 
 // checkNode is fleet.CheckNode, and also demands the fields that the node's role requires.

@@ -106,6 +106,9 @@ func RenewalDue(id *identity.Identity) bool {
 // It also keeps a builder's member list current, and now and then fetches a host's: a stolen relay would not pass on its own
 // revocation, and could keep its hosts for ever.
 func KeepRenewed(ctx context.Context, id *identity.Identity) {
+	if id.Node().Role == api.Role_ROLE_HOST {
+		go renewAfterRestores(ctx, id, lastRestore(id))
+	}
 	if id.Node().Role == api.Role_ROLE_BUILDER {
 		keepRenewed(ctx, id, memberListEvery)
 	} else {
@@ -143,6 +146,35 @@ func keepRenewed(ctx context.Context, id *identity.Identity, every time.Duration
 		case <-id.Learnt():
 			retry, again = firstRenewalPause, false
 			awaitRenewalDelay(ctx, id)
+		}
+	}
+}
+
+// lastRestore returns a number that rises whenever the member list shows that the controllers have lost records.
+func lastRestore(id *identity.Identity) (last uint64) {
+	for _, lost := range id.MemberList().GetForgottenSerials() {
+		last = max(last, lost.Last)
+	}
+	return last
+}
+
+// renewAfterRestores shows a host's certificate to the controllers after each restore, since they may have forgotten the host.
+func renewAfterRestores(ctx context.Context, id *identity.Identity, seen uint64) {
+	for retry := firstRenewalPause; ctx.Err() == nil; {
+		changed, now := id.MemberListChanged(), lastRestore(id)
+		if now == seen {
+			wait.For(ctx, changed)
+			continue
+		}
+		wait.Sleep(ctx, fleet.RenewalDelay(id.Node().Number))
+		c := New(id)
+		err := c.renew(ctx)
+		c.Close()
+		if err == nil || connect.CodeOf(err) == connect.CodePermissionDenied {
+			seen, retry = now, firstRenewalPause
+		} else {
+			pause(ctx, retry)
+			retry = backoff.Doubled(retry, 1, maxRenewalPause)
 		}
 	}
 }
