@@ -30,6 +30,8 @@ type Batch struct {
 	// The number of the last batch in the table on which this one was decided, and that table's checksum.
 	After    uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	Checksum uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The same for the records' ranks, finality and exclusions. Absent in entries that 0.3.0 wrote.
+	LimitsChecksum *uint64 `protobuf:"fixed64,5,opt,name=limits_checksum,json=limitsChecksum,proto3,oneof" json:"limits_checksum,omitempty"`
 	// At most one for each key.
 	Changes       []*RecordChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -83,6 +85,13 @@ func (x *Batch) GetAfter() uint64 {
 func (x *Batch) GetChecksum() uint64 {
 	if x != nil {
 		return x.Checksum
+	}
+	return 0
+}
+
+func (x *Batch) GetLimitsChecksum() uint64 {
+	if x != nil && x.LimitsChecksum != nil {
+		return *x.LimitsChecksum
 	}
 	return 0
 }
@@ -248,12 +257,14 @@ var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
 	"\n" +
-	"\rrecords.proto\x12\ffleetwave.v1\"\x87\x01\n" +
+	"\rrecords.proto\x12\ffleetwave.v1\"\xc9\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x124\n" +
-	"\achanges\x18\x04 \x03(\v2\x1a.fleetwave.v1.RecordChangeR\achanges\"\xae\x01\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12,\n" +
+	"\x0flimits_checksum\x18\x05 \x01(\x06H\x00R\x0elimitsChecksum\x88\x01\x01\x124\n" +
+	"\achanges\x18\x04 \x03(\v2\x1a.fleetwave.v1.RecordChangeR\achangesB\x12\n" +
+	"\x10_limits_checksum\"\xae\x01\n" +
 	"\fRecordChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06delete\x18\x02 \x01(\bR\x06delete\x12.\n" +
@@ -299,6 +310,7 @@ func file_records_proto_init() {
 	if File_records_proto != nil {
 		return
 	}
+	file_records_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

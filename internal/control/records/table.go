@@ -12,11 +12,13 @@
 package records
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -46,7 +48,9 @@ type Table struct {
 	number uint64
 	// checksum is the sum of the items' checksums, so a batch updates it by what it changes alone.
 	checksum uint64
-	records  map[string]*Record
+	// limitsChecksum is the same for all else that the records have.
+	limitsChecksum uint64
+	records        map[string]*Record
 	// excluded counts, for each key, the records that exclude it.
 	excluded map[string]int
 }
@@ -56,7 +60,7 @@ func New() *Table { return &Table{records: map[string]*Record{}, excluded: map[s
 
 // Clone returns a table that goes its own way. It takes time for each record, but copies no items.
 func (t *Table) Clone() *Table {
-	return &Table{t.number, t.checksum, maps.Clone(t.records), maps.Clone(t.excluded)}
+	return &Table{t.number, t.checksum, t.limitsChecksum, maps.Clone(t.records), maps.Clone(t.excluded)}
 }
 
 // Number is that of the last batch.
@@ -78,7 +82,7 @@ func (t *Table) All() iter.Seq2[string, *Record] { return maps.All(t.records) }
 
 // NewBatch begins a batch that applies only to the table as it is now.
 func (t *Table) NewBatch(number uint64) *api.Batch {
-	return &api.Batch{Number: number, After: t.number, Checksum: t.checksum}
+	return &api.Batch{Number: number, After: t.number, Checksum: t.checksum, LimitsChecksum: new(t.limitsChecksum)}
 }
 
 // Whole returns the batch that makes this table of an empty one. Equal tables give equal batches.
@@ -95,7 +99,7 @@ func (t *Table) Apply(batch *api.Batch) error {
 	switch {
 	case batch.After != t.number:
 		return fmt.Errorf("%w: it follows %d, and the last is %d", ErrStale, batch.After, t.number)
-	case batch.Checksum != t.checksum:
+	case batch.Checksum != t.checksum, batch.LimitsChecksum != nil && *batch.LimitsChecksum != t.limitsChecksum:
 		return ErrDiffers
 	case batch.Number <= t.number && len(batch.Changes) > 0, batch.Number < t.number:
 		return fmt.Errorf("%w: its number is %d", ErrMalformed, batch.Number)
@@ -119,6 +123,7 @@ func (t *Table) Apply(batch *api.Batch) error {
 	}
 
 	for key, record := range next {
+		t.limitsChecksum += checksumOfLimits(key, record) - checksumOfLimits(key, t.records[key])
 		setOrDelete(t.records, key, record)
 	}
 	for key, count := range excluded {
@@ -211,6 +216,17 @@ func checksumChange(old [][]byte, change *api.RecordChange) (sum uint64) {
 		old = old[splice.Drop:]
 	}
 	return sum
+}
+
+func checksumOfLimits(key string, r *Record) uint64 {
+	if r == nil || !r.Final && r.Rank == 0 && len(r.Excludes) == 0 {
+		return 0
+	}
+	text := binary.BigEndian.AppendUint64(strconv.AppendBool([]byte(key), r.Final), r.Rank)
+	for _, excluded := range r.Excludes {
+		text = append(append(text, 0), excluded...)
+	}
+	return xxhash.Sum64(text)
 }
 
 func setOrDelete[V comparable](m map[string]V, key string, value V) {
