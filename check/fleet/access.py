@@ -30,7 +30,7 @@ def calls_about_app(stable, running):
 
 
 def login(f, name, role, services=()):
-    token = f.order("CreateToken", patience=PATIENCE, role="ROLE_" + role.upper(), ttlMs=3600000, services=services)["token"]
+    token = f.order("CreateToken", patience=PATIENCE, role="ROLE_" + role.upper(), ttlMs=3600000, **({"services": services} if services else {}))["token"]
     sh(f"{f.binary} login {name} --token {token} --identity keys/{name}", env=f.environment("operator"))
 
 

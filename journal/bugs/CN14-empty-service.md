@@ -11,3 +11,7 @@
 **Cost.** A script that passes an empty value for "none" must leave the flag out.
 
 **Test.** `TestEveryCommandRefusesEmptyAndRepeatedValues`
+
+## The forms that remained
+
+In JSON, `"services": []` is now refused too. A client that sent it for "all" must leave it out. Test: `TestATokenForNoServiceOrNoTimeIsRefused`.

@@ -11,3 +11,7 @@
 **Cost.** A script that passes an empty value for "none" must leave the flag out.
 
 **Test.** `TestEveryCommandRefusesEmptyAndRepeatedValues`, `TestValuesThatWouldBeTakenForNoneAreRefused`
+
+## The forms that remained
+
+In JSON, `"ttlMs": 0` is now refused too. Test: `TestATokenForNoServiceOrNoTimeIsRefused`.

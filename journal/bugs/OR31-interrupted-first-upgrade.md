@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** Only the tester's script, which passes now.
+**Test.** `cli.TestAFirstUpgradeWithoutAnAnswerIsNotCalledRefused`

@@ -23,3 +23,7 @@ None.
 `cli.TestARollbackIsNotSaidToHaveDoneWhatItDidNot`.
 
 `web.TestADialogDoesWhatItSaysAndNothingToANewerBuild` and `web.TestARollbackIsNotShownAsDoneWhileHostsServeTheBadBuild` play DB4, in Chromium against a real fleet.
+
+## Later tests
+
+`cli.TestTheAdviceForABadBuildLeadsToAnotherBuild` covers OR48.

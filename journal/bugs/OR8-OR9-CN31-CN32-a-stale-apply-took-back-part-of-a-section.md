@@ -21,3 +21,7 @@ A service keeps 256 changes and not 64. Those that 0.3.0 has noted still guard w
 ## Tests
 
 `state.TestAnOlderCopyWithAChangeOfItsOwnTakesNothingBackInThatSection`.
+
+## Later tests
+
+`state.TestAnOlderCopyTakesBackNothingThatItsDescriptionHides` covers OR9, CN31 and CN32.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `state.TestARollbackToAReleaseRejectsAWaitingFileWithTheUndoneSettings`.
+
+## Later tests
+
+`state.TestARollbackOfSettingsUncoversNoOlderFileThatHasThem` covers SE35.

@@ -22,9 +22,8 @@ func (s *State) setAccess(by string, req *api.SetAccessRequest) error {
 		return reject(Invalid, "%v", err)
 	}
 	old := s.data.Access
-	if before, after := peopleProviders(old), peopleProviders(access); len(before) > 0 && slices.Index(after, before[0]) > 0 {
-		return reject(Invalid, "the first provider of people names them by their plain addresses, so accounts of %s would get the names "+
-			"that those of %s have had: keep %[2]s first", after[0], before[0])
+	if err := checkPlainNames(peopleProviders(old), peopleProviders(access)); err != nil {
+		return err
 	}
 	s.data.Access = access
 	s.record(by, "set the fleet's access to %d identity providers and %d grants", len(access.Providers), len(access.Grants))
@@ -46,13 +45,27 @@ func (s *State) endTokensOfSessions(by string, forMachinesToo bool) {
 	}
 }
 
-func peopleProviders(access *api.Access) (names []string) {
-	for _, p := range access.GetProviders() {
-		if p.ClientId != "" {
-			names = append(names, p.Name)
-		}
+func peopleProviders(access *api.Access) []*api.Provider {
+	return slices.DeleteFunc(slices.Clone(access.GetProviders()), func(p *api.Provider) bool { return p.ClientId == "" })
+}
+
+// checkPlainNames keeps the first provider's names from going to one that has stood, or is to stand, beside it. A new provider may replace it.
+func checkPlainNames(before, after []*api.Provider) error {
+	if len(before) == 0 || len(after) == 0 {
+		return nil
 	}
-	return names
+	place := func(p *api.Provider, list []*api.Provider) int {
+		if i := slices.IndexFunc(list, func(q *api.Provider) bool { return p.Issuer == q.Issuer && p.ClientId == q.ClientId }); i >= 0 {
+			return i
+		}
+		return slices.IndexFunc(list, func(q *api.Provider) bool { return p.Name == q.Name })
+	}
+	if place(before[0], after) > 0 || place(after[0], before) > 0 {
+		return reject(Invalid, "the first provider of people names them by their plain addresses, so accounts of %s would get the names "+
+			"that those of %s have had: keep %[2]s first, if need be with no grant. If they are the same people, apply a file without %[1]s, "+
+			"and then one that has it in place of %[2]s", after[0].Name, before[0].Name)
+	}
+	return nil
 }
 
 func keepsAll(old, next []*api.Provider) bool {

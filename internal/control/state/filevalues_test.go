@@ -45,3 +45,39 @@ func TestAnOlderCopyWithAChangeOfItsOwnTakesNothingBackInThatSection(t *testing.
 		})
 	}
 }
+
+func TestAnOlderCopyTakesBackNothingThatItsDescriptionHides(t *testing.T) {
+	overrides := func(regions ...string) func(*api.Service) {
+		return func(s *api.Service) {
+			for _, region := range regions {
+				hosts := &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: []string{region, "c"}}}}
+				s.Run.Overrides = append(s.Run.Overrides, &api.Override{Hosts: hosts, Env: map[string]string{"CURRENCY": region}})
+			}
+		}
+	}
+	password := func(word string) func(*api.Service) {
+		return func(s *api.Service) { s.Source.Repository = "https://ci:" + word + "@git.example/web" }
+	}
+	value := func(word string) func(*api.Service) { return func(s *api.Service) { mode(word)(s.Run) } }
+	// Ann applies all versions but the last, and Bob that one. Her older copy is the first.
+	for name, versions := range map[string][]func(*api.Service){
+		"OR9: a value from two changes ago": {value("a"), value("b"), value("c")},
+		"CN31: a password":                  {password("old"), password("new")},
+		"CN32: the order of overrides":      {overrides("a", "b"), overrides("b", "a")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := New(t, 3, nil)
+			original := l.Svc().Spec
+			apply := func(by string, edit func(*api.Service)) *api.Command {
+				spec := proto.CloneOf(original)
+				edit(spec)
+				return &api.Command{By: by, KeepOthersChanges: true, Kind: &api.Command_ApplyService{ApplyService: spec}}
+			}
+			for _, edit := range versions[:len(versions)-1] {
+				l.Must(apply("ann", edit))
+			}
+			l.Must(apply("bob", versions[len(versions)-1]))
+			rejected(l, apply("ann", versions[0]), "changed by bob")
+		})
+	}
+}

@@ -311,3 +311,17 @@ func TestAChangeIsForgottenOnceAHeldOneHasSucceededInItsPlace(t *testing.T) {
 		t.Errorf("%v are due", due)
 	}
 }
+
+func TestARollbackOfSettingsUncoversNoOlderFileThatHasThem(t *testing.T) {
+	l := withPasswords(t)
+	inStages(l, 2)
+	shipped(l, "v2")
+	changed(l, mode("bad"))
+	changed(l, func(run *api.Run) { run.Env["OTHER"] = "1" })
+	l.Must(fail(entered(l, 1, l.Svc().Stable().Sequence), api.Cause_CAUSE_VERDICT))
+	thawIfFrozen(l)
+	l.Must(succeed(settingsOpened(l), 3))
+	if undoStable(l); l.Svc().Stable().Run.Env["MODE"] != "" || l.Svc().DueChanges() != nil {
+		t.Errorf("hosts run %v, and %v are due", l.Svc().Stable(), l.Svc().DueChanges())
+	}
+}

@@ -34,8 +34,9 @@ func (s *rollback) act(ctx context.Context) {
 	limited, cancel := context.WithTimeout(ctx, s.service.RollbackDeadline.Duration()+slack)
 	defer cancel()
 	const reason = "the scenario says so"
+	orderedMs := s.fleetTime(limited)
 	id, refused, err := s.service.RollBack(limited, "", reason)
-	if connect.CodeOf(err) == connect.CodeFailedPrecondition && s.followsARollback(limited) {
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition && s.followsARollback(limited, orderedMs) {
 		// After a rollout that was rolled back, the success before it is withdrawn only if the order names it.
 		if meant := s.inForce(limited); meant != "" {
 			id, refused, err = s.service.RollBack(limited, meant, reason)
@@ -58,17 +59,28 @@ func (s *rollback) act(ctx context.Context) {
 	s.thaw(ctx)
 }
 
-// followsARollback reports whether the last rollout to end was rolled back or withdrawn, or another was within two minutes of the
-// newest one's start. Nothing else is a reason to refuse an order for not naming its rollout.
-func (s *rollback) followsARollback(ctx context.Context) (follows bool) {
+// fleetTime returns the present fleet time, in milliseconds.
+func (s *rollback) fleetTime(ctx context.Context) (ms int64) {
+	testbed.Await(ctx, func() bool {
+		now, err := s.API.GetKeyUse(ctx, &api.GetKeyUseRequest{})
+		ms = now.GetFleetMs()
+		return connect.CodeOf(err) != connect.CodeUnavailable
+	})
+	return ms
+}
+
+// followsARollback reports whether the last rollout to end was rolled back or withdrawn, or another was in the two minutes before
+// the order or since the newest one's start. Nothing else is a reason to refuse an order for not naming its rollout.
+func (s *rollback) followsARollback(ctx context.Context, orderedMs int64) (follows bool) {
 	testbed.Await(ctx, func() bool {
 		found, err := s.API.ListRollouts(ctx, &api.ListRolloutsRequest{Service: s.service.Name})
 		newestFirst := found.GetRollouts()
 		lastToEnd := slices.IndexFunc(newestFirst, func(r *api.Rollout) bool { return r.Ending != nil })
 		for i, r := range newestFirst {
 			if r.Ending.GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK || r.Withdrawal != nil {
-				sinceMs := newestFirst[0].Accepted.FleetMs - cmp.Or(r.Withdrawal.GetCommitted(), r.Ending.Ended).GetFleetMs()
-				follows = follows || i == lastToEnd || sinceMs < 2*time.Minute.Milliseconds()
+				undoneMs := cmp.Or(r.Withdrawal.GetCommitted(), r.Ending.Ended).GetFleetMs()
+				nothingSince := lastToEnd == 0 && undoneMs > newestFirst[0].Accepted.FleetMs
+				follows = follows || i == lastToEnd || nothingSince || orderedMs-undoneMs < 2*time.Minute.Milliseconds()
 			}
 		}
 		return err == nil

@@ -44,6 +44,8 @@ func ReadAll(path string) ([]*api.Service, error) {
 			if s.Source.Repository, err = realpath.Abs(folder + s.Source.Repository); err != nil {
 				return nil, err
 			}
+		} else if first != "" && first[0] != '~' && !strings.Contains(first, ":") {
+			return nil, fmt.Errorf("%s: source.repository of %s is neither a URL nor a full path: for one in this file's folder, begin it with ./", path, s.Name)
 		}
 	}
 	return services, err

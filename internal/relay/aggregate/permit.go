@@ -19,7 +19,12 @@ type ask struct {
 	ends    time.Duration // when any permit that answers it would have run out
 	nonce   []byte
 	wants   []*api.Activation // those that a goal here could allow
+	// unknown are those of a service that has no goal here. After a restore none comes, and the leader may yet know that they are barred.
+	unknown []*api.Activation
 }
+
+// Nothing vouches for those, so a batch has only a few.
+const maxUnknownWants, maxUnknownWantBytes = 256, 400
 
 // A batch is the asks that one grant will answer.
 type batch struct {
@@ -39,12 +44,14 @@ func (r *Relay) takeAsk(now time.Duration, h *Host, m *api.Ask) error {
 		return nil
 	}
 	a := ask{host: h, service: m.Activation.GetService(), ends: now + fleet.LifeOf(m.Activation), nonce: m.Nonce}
-	// Only what a goal names is passed on, so that a hostile host cannot inflate the batch that it shares with others.
+	// Only what a goal names is passed on without a bound, so that a hostile host cannot inflate the batch that it shares with others.
 	for _, want := range []*api.Activation{m.Activation, m.StandIn} {
 		if s := r.serviceNamed[want.GetService()]; s != nil && slices.Contains(s.scopes, fleet.ScopeOf(want)) {
 			a.wants = append(a.wants, &api.Activation{
 				Service: s.goal.Service, Group: want.Group, Release: want.Release, Extended: want.Extended, Long: want.Long,
 			})
+		} else if s == nil && want != nil && len(want.Service+want.Group+want.Release) <= maxUnknownWantBytes {
+			a.unknown = append(a.unknown, &api.Activation{Service: want.Service, Group: want.Group, Release: want.Release})
 		}
 	}
 	h.asks++
@@ -58,11 +65,20 @@ func (r *Relay) batchAsks(l *Leader) *api.AskBatch {
 	}
 	m := &api.AskBatch{}
 	nonces := make([][]byte, len(r.waiting))
+	var unknown []*api.Activation
 	for i, a := range r.waiting {
 		nonces[i] = a.nonce
 		for _, want := range a.wants {
 			m.Wanted = addWanted(m.Wanted, want)
 		}
+		for _, want := range a.unknown {
+			if len(unknown) < maxUnknownWants {
+				unknown = addWanted(unknown, want)
+			}
+		}
+	}
+	for _, want := range unknown {
+		m.Wanted = addWanted(m.Wanted, want)
 	}
 	b := &batch{asks: r.waiting, tree: fleet.NewNonceTree(nonces), leader: l}
 	r.batches, r.waiting = append(r.batches, b), nil

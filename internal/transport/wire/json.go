@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/json"
 	"fmt"
+	"strconv"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -35,12 +36,15 @@ func (strictJSON) Unmarshal(text []byte, message any) error {
 	return nil
 }
 
-// checkNothingEmpty refuses a field that was given as empty text or null, which protobuf takes for one that was left out.
+// checkNothingEmpty refuses a field that was given as empty text, an empty list, null or a life of zero, which protobuf takes for one that was left out.
 func checkNothingEmpty(text []byte) error {
 	var fields map[string]any
 	err := json.Unmarshal(text, &fields)
 	for name, value := range fields {
-		if (value == "" || value == nil) && name != "reason" {
+		list, isList := value.([]any)
+		number, notNumber := strconv.ParseFloat(fmt.Sprint(value), 64) // A 64-bit number may be in quotes.
+		noLife := (name == "ttlMs" || name == "ttl_ms") && notNumber == nil && number == 0
+		if (value == "" || value == nil || isList && len(list) == 0 || noLife) && name != "reason" {
 			return fmt.Errorf("%s is empty: give it a value, or leave it out", name)
 		}
 	}
