@@ -153,7 +153,8 @@ func (c *controller) handler() http.Handler {
 			return
 		}
 		ctx, mux := context.WithValue(r.Context(), callerKey{}, who), small
-		if slices.Contains(trusted, who.GetRole()) {
+		// An ID token may list hundreds of groups. A stranger's request has been bounded already, and cannot be compressed.
+		if slices.Contains(trusted, who.GetRole()) || who == nil && r.URL.Path == apiconnect.MembershipSignInProcedure {
 			mux = large
 		}
 		if c.Identity.MemberList().GetVersion() == 0 {

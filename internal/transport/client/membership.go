@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -189,6 +190,9 @@ func awaitRenewalDelay(ctx context.Context, id *identity.Identity) {
 }
 
 func (c *Client) renew(ctx context.Context) error {
+	if self := c.id.Node(); self.Role == api.Role_ROLE_HOST { // A restore may have brought its former address back.
+		return c.RenewNow(ctx, cmp.Or(c.id.MovedTo(), self.Address))
+	}
 	authority := c.id.Authority()
 	if authority == nil || authority.Generation() < c.id.Generation() {
 		return c.RenewNow(ctx, c.id.MovedTo())

@@ -3,9 +3,13 @@ package client
 import (
 	"context"
 	"crypto/x509"
+	"fmt"
 	"sync/atomic"
 
+	"connectrpc.com/connect"
+
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -33,7 +37,9 @@ func NewAnonymous(token identity.Token) *Anonymous {
 func (a *Anonymous) StartSession(ctx context.Context, idToken string) (*identity.Identity, error) {
 	key := identity.NewKey()
 	credentials, err := a.SignIn(ctx, identity.NewSignInRequest(idToken, key))
-	if err != nil {
+	if err != nil && len(idToken) > fleet.MaxSmallRequestBytes && connect.CodeOf(err) == connect.CodeResourceExhausted {
+		return nil, fmt.Errorf("%w: the ID token has %d bytes, so have the provider put fewer groups in it", err, len(idToken))
+	} else if err != nil {
 		return nil, err
 	}
 	return identity.New(key, *a.roots.Load(), credentials)
