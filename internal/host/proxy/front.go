@@ -240,6 +240,15 @@ func (f *Front) Pause() {
 	}
 }
 
+// TakeNoMoreRequests closes the connections of HTTP clients as soon as they are idle. It cannot be undone.
+func (f *Front) TakeNoMoreRequests() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.http != nil {
+		go f.http.server.Shutdown(context.Background())
+	}
+}
+
 // Resume undoes EndKeepAlive and Pause.
 func (f *Front) Resume() {
 	f.router.parting.Store(false)

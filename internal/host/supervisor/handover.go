@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"slices"
 	"strconv"
 	"time"
@@ -19,7 +20,7 @@ import (
 
 // A supervisor gives way to one of its agent's binary. Its clients have one drain to leave, as at a switch. It then leaves new clients
 // in the backlog until the requests under way have ended. If they go on, it tries again for as long as that drain lasts. It then
-// starts its successor, and exits, which closes whatever is still open. The successor adopts the programs as it would after a kill.
+// starts its successor and exits, once it has finished any requests that are left (lastrequests.go). The successor adopts the programs as it would after a kill.
 // It inherits the sockets and the locks, so nothing depends on the agent meanwhile.
 
 const (
@@ -70,11 +71,12 @@ func (s *supervisor) handOver(agent *session, origin string) {
 	if p == nil {
 		return
 	}
+	var quiet bool
 	for gap := maxQuietWait; ; gap *= 2 {
 		for _, front := range fronts {
 			front.Pause()
 		}
-		if s.awaitQuiet(p, ports, stayed) || !time.Now().Before(drainEnds) {
+		if quiet = s.awaitQuiet(p, ports, stayed); quiet || !time.Now().Before(drainEnds) {
 			break
 		}
 		// A long request is under way. Others are served meanwhile, and the next pause may find none.
@@ -97,8 +99,16 @@ func (s *supervisor) handOver(agent *session, origin string) {
 	}
 	s.handsOverAll = true
 	s.save()
-	if s.leavesAllToASuccessor() && s.startSuccessor(binary, origin) == nil {
-		os.Exit(0)
+	if successor, err := s.successor(binary, origin); err == nil {
+		defer closeAll(successor.ExtraFiles)
+		if !quiet {
+			s.finishRequestsBeside(successor, binary, ports, stayed)
+			os.Exit(0)
+		}
+		successor.Env = append(successor.Env, fmt.Sprint(predecessorEnv, "=", os.Getpid()))
+		if successor.Start() == nil {
+			os.Exit(0)
+		}
 	}
 	s.handsOverAll = false
 	s.save()
@@ -200,10 +210,12 @@ func connections() (map[uint64]int, error) {
 	return ports, err
 }
 
-// startSuccessor starts a supervisor that waits for this one to exit. The caller holds mu.
-func (s *supervisor) startSuccessor(binary *os.File, origin string) (err error) {
+// successor returns the command that starts the next supervisor. The caller holds mu, and closes the command's files.
+func (s *supervisor) successor(binary *os.File, origin string) (_ *exec.Cmd, err error) {
+	if !s.leavesAllToASuccessor() {
+		return nil, errors.New("its run folder has changed")
+	}
 	var files []*os.File
-	defer func() { closeAll(files) }()
 	add := func(file *os.File, failure error) {
 		files, err = append(files, file), errors.Join(err, failure)
 	}
@@ -214,12 +226,13 @@ func (s *supervisor) startSuccessor(binary *os.File, origin string) (err error) 
 		add(front.File())
 	}
 	if err != nil {
-		return err
+		closeAll(files)
+		return nil, err
 	}
 	path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), binary.Fd())
 	successor := supervisorCommand(path, s.dir, s.runDir, origin, files[0], files[1], files[2], files[3:])
-	successor.Env, successor.Stderr = append(successor.Env, fmt.Sprint(predecessorEnv, "=", os.Getpid())), os.Stderr
-	return successor.Start()
+	successor.Stderr = os.Stderr
+	return successor, nil
 }
 
 func copyOf(fd int) (*os.File, error) {

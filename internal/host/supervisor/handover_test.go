@@ -279,3 +279,26 @@ func TestAnAdoptedProgramWhoseOutputCannotBeReadIsToBeReplaced(t *testing.T) {
 		}
 	})
 }
+
+func TestAHandOverCutsNoRequestOfAServiceThatAlwaysHasOne(t *testing.T) {
+	for _, front := range []api.Run_Front{api.Run_FRONT_HTTP, api.Run_FRONT_TCP} {
+		t.Run(front.String(), func(t *testing.T) {
+			r := newRig(t, front)
+			r.run.DrainMs = (20 * time.Second).Milliseconds()
+			p := r.serve(supervisortest.Command("v1"))
+			// The first client uses up the hand-over's drain. The second comes late in that time.
+			r.beginUpload()
+			r.replace(time.Hour)
+			time.Sleep(15 * time.Second)
+			finish := r.beginUpload()
+			r.awaitAdoption(p)
+			r.expect("/", "v1")
+			if answer := finish(); answer != "v1!" {
+				t.Errorf("the late request got %q", answer)
+			}
+			r.serve(supervisortest.Command("v2"))
+			r.await(p.Id, forgotten)
+			r.expect("/", "v2")
+		})
+	}
+}

@@ -93,7 +93,7 @@ func (r replacement) run(ctx context.Context) {
 			nextAsk = age + min(max(age, r.slack), maxHandOverPause)
 		}
 		killEach(r.parent+"/", func(path, dir string) bool {
-			if !r.matches(path) {
+			if !r.matches(path) || hasGivenWay(path) {
 				return false
 			}
 			p := settledProgram(dir)
