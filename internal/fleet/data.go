@@ -57,6 +57,14 @@ func statesDrain(run *api.Run) bool {
 	return run.GetDrainStated() || Millis(run.GetDrainMs()) != DefaultDrain
 }
 
+// StatedDrainMs returns the drain that settings state, or zero.
+func StatedDrainMs(run *api.Run) int64 {
+	if !statesDrain(run) {
+		return 0
+	}
+	return run.GetDrainMs()
+}
+
 // DrainOf returns the drain that a release's settings give.
 func DrainOf(r *api.Release) *api.Drain {
 	return &api.Drain{Ms: r.GetRun().GetDrainMs(), Stated: statesDrain(r.GetRun()), SettingsRevision: uint64(r.GetSettingsRevision())}

@@ -165,13 +165,15 @@ func ReleaseID(build string, run *api.Run) string {
 	return hex.EncodeToString(sum[:12])
 }
 
-// SameMembers reports whether two goals select the same hosts, whatever their labels.
-func SameMembers(a, b *api.Goal) bool { return a.Deleted == b.Deleted && proto.Equal(a.Hosts, b.Hosts) }
+// SameDismissal reports whether two goals select the same hosts, whatever their labels, and have the same to say to the others.
+func SameDismissal(a, b *api.Goal) bool {
+	return a.Deleted == b.Deleted && proto.Equal(a.Hosts, b.Hosts) && a.StatedDrainMs == b.StatedDrainMs
+}
 
 // Dismissal returns the goal for hosts that a service has left out. It shows nothing of what the service runs. It has the epoch before
 // the goal's own, so that a host which gets other labels can still take that. No goal with other members has that epoch.
 func Dismissal(g *api.Goal) *api.Goal {
-	return &api.Goal{Service: g.Service, Epoch: g.Epoch - 1, Hosts: g.Hosts, Deleted: g.Deleted, Dismissal: true}
+	return &api.Goal{Service: g.Service, Epoch: g.Epoch - 1, Hosts: g.Hosts, Deleted: g.Deleted, Dismissal: true, StatedDrainMs: g.StatedDrainMs}
 }
 
 // TimedOut reports whether a rollout was ended for want of time, or because a bare majority could not rule that out. Neither says

@@ -148,13 +148,13 @@ func (t *Term) deletionMayBeLost() bool {
 	return slices.ContainsFunc(t.state.Services(), func(svc *state.Service) bool { return svc.Deleted && svc.ChangedIndex > durable })
 }
 
-// updateDismissal signs a new dismissal if the service's members have changed, or the fleet's keys may have.
+// updateDismissal signs a new dismissal if the service's members or its drain have changed, or the fleet's keys may have.
 func (t *Term) updateDismissal(goal *api.Goal) {
 	b := &t.broadcast
 	if b.dismissedBy == nil {
 		b.dismissedBy = map[string]*api.Goal{}
 	}
-	if last := b.dismissedBy[goal.Service]; last == nil || !fleet.SameMembers(last, goal) || last.Reissued != goal.Reissued {
+	if last := b.dismissedBy[goal.Service]; last == nil || !fleet.SameDismissal(last, goal) || last.Reissued != goal.Reissued {
 		b.dismissedBy[goal.Service] = goal
 		b.dismissals.set(goal.Service, t.env.Sign(fleet.Dismissal(goal)), b.nextVersion())
 	}

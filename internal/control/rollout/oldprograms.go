@@ -34,3 +34,11 @@ func (s statusReader) oldPrograms(svc *state.Service) *api.OldPrograms {
 	}
 	return old
 }
+
+// leftOfDeleted returns nil unless a program of a deleted service has outlasted its drain.
+func (s statusReader) leftOfDeleted(svc *state.Service) *api.ServiceHealth {
+	if awaited := s.oldPrograms(svc).GetAwaited(); awaited != nil {
+		return &api.ServiceHealth{OldPrograms: &api.OldPrograms{Awaited: awaited}}
+	}
+	return nil
+}

@@ -55,7 +55,7 @@ func (s statusReader) Mark(svc *state.Service) StatusMark {
 func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 	if svc.Deleted {
 		// Keep it minimal: there may be any number of deleted services, and every relay is sent the status of each.
-		return &api.ServiceStatus{Service: svc.Name(), Epoch: svc.Goal.Epoch, At: s.stamp, Deleted: true}
+		return &api.ServiceStatus{Service: svc.Name(), Epoch: svc.Goal.Epoch, At: s.stamp, Deleted: true, Health: s.leftOfDeleted(svc)}
 	}
 	live := s.service(svc.Name())
 	subject := cmp.Or(svc.Running().GetRelease(), svc.Stable())

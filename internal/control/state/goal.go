@@ -40,7 +40,7 @@ func (s *State) refresh(svc *Service) {
 		goal.Reissued = s.data.Serial
 	}
 	if !proto.Equal(goal, svc.Goal) {
-		if svc.Goal != nil && !fleet.SameMembers(svc.Goal, goal) {
+		if svc.Goal != nil && !fleet.SameDismissal(svc.Goal, goal) {
 			s.data.Serial++ // The epoch in between is for fleet.Dismissal.
 		}
 		goal.Epoch, goal.RecentBars, goal.RecentSuccesses = s.data.Serial, svc.recentBars(), svc.recentSuccesses()
@@ -57,6 +57,7 @@ func (svc *Service) deriveGoal() *api.Goal {
 		Assignments: svc.assignments(), Stable: last.Release, Fallback: last.Fallback, OlderGood: last.OlderGood,
 		Stage: svc.prefetches(), Withdrawn: slices.Clone(svc.Withdrawn), Traffic: svc.trafficPolicy(), UpcomingSecrets: svc.upcomingSecrets(),
 		StopFirstThrough: svc.StopFirstThrough,
+		StatedDrainMs:    fleet.StatedDrainMs(svc.Spec.GetRun()),
 		ForbidsSharing:   !svc.Spec.GetStartFirstStated(),
 	}
 }

@@ -17,8 +17,12 @@ type sentDrain struct {
 	stated        bool
 }
 
-// passOnDrain gives older programs the drain of the assigned release, so that a new drain counts in the rollout that brings it.
+// passOnDrain gives older programs the drain of the assigned release, so that a new drain counts in the rollout that brings it. A file that
+// has not been rolled out counts only where no rollout could bring it: on a host that has left the service, or for a wait that had begun.
 func (m *Machine) passOnDrain() {
+	if m.newDrain {
+		m.newDrain, m.drainStatedAt = false, m.now
+	}
 	sent := map[uint64]sentDrain{}
 	for _, p := range m.supervisor.Programs {
 		has, wanted := fleet.DrainFor(p), fleet.DrainOf(p.Release)
@@ -27,6 +31,10 @@ func (m *Machine) passOnDrain() {
 		}
 		if newer := fleet.DrainOf(m.assigned.Release); newer.SettingsRevision > wanted.SettingsRevision {
 			wanted = newer
+		}
+		wasAwaited := p.DrainBeganNs != 0 && time.Duration(p.DrainBeganNs) <= m.drainStatedAt
+		if stated := m.goal.StatedDrainMs; stated != 0 && fleet.HasData(p) && (wasAwaited || !fleet.Member(m.goal, m.Host)) {
+			wanted = &api.Drain{Ms: stated, Stated: true, SettingsRevision: wanted.SettingsRevision}
 		}
 		if m.goal.Service == fleet.AgentService || wanted.Ms == has.Ms && wanted.Stated == has.Stated {
 			continue

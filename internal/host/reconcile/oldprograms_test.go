@@ -53,3 +53,25 @@ func TestTheSupervisorIsToldOfItsCandidatesSuccess(t *testing.T) {
 		w.program("B").Candidate = false
 	}
 }
+
+func TestAFileThatStatesADrainEndsAWaitThatNoRolloutReaches(t *testing.T) {
+	for _, c := range []struct {
+		goal     string
+		awaited  bool
+		passedOn bool
+	}{{"deleted", true, true}, {"stable=A@", true, true}, {"stable=A@", false, false}} {
+		w := newWorld(t)
+		w.play("holds A@; goal 1 stable=A@; drains slowly; goal 2 " + c.goal)
+		if c.awaited {
+			w.program("A@").DrainBeganNs = int64(w.now)
+		}
+		goal := parseGoal([]string{"3", c.goal})
+		goal.StatedDrainMs = 2000
+		w.m.Goal(new(api.Signed), goal)
+		w.m.Supervisor(w.supervisor)
+		actions, _ := w.m.Step(w.now)
+		if slices.ContainsFunc(actions, func(a Action) bool { return a.Order.GetSetDrain().GetDrain().GetMs() == 2000 }) != c.passedOn {
+			t.Errorf("%+v does not hold", c)
+		}
+	}
+}

@@ -37,6 +37,8 @@ var errDiverted = notMade{proxy.ErrDiverted}
 // serving, or the service would have nothing to run, but it does not count as healthy.
 var errOnlyRedirects = errors.New("its check proves nothing")
 
+var errJustAdopted = errors.New("its supervisor has only just been replaced")
+
 // hostLacks has the errors with which the supervisor is refused what it needs to make a check.
 var hostLacks = []error{unix.EADDRNOTAVAIL, unix.EMFILE, unix.ENFILE, unix.ENOBUFS, unix.ENOMEM}
 
@@ -128,7 +130,7 @@ func (s *supervisor) recordCheck(p *program, err error) (becameUnhealthy bool) {
 	s.noteAwake(now)
 	if errors.As(err, new(notMade)) {
 		// A program that has passed a check stays healthy while its successor has an overlapping address, though it proves nothing meanwhile.
-		if err != errDiverted && !p.status.Unchecked {
+		if err != errDiverted && (!p.status.Unchecked || p.status.WhyUnchecked == errJustAdopted.Error()) {
 			p.setUnchecked(err)
 			s.notifyAgent()
 		}

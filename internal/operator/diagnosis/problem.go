@@ -56,7 +56,8 @@ type Problem struct {
 
 // Diagnose returns the problems of a fleet, most important first. The survey is nil if the nodes have not been asked yet.
 func Diagnose(nodes *Survey, services []*api.ServiceStatus) []Problem {
-	problems := nodes.problems()
+	problems := append(nodes.problems(), leftOfDeleted(services)...)
+	services = slices.DeleteFunc(slices.Clone(services), (*api.ServiceStatus).GetDeleted)
 	if !nodes.lacksRelays() { // Without a relay every host is silent.
 		problems = append(problems, silentHosts(services)...)
 	}

@@ -81,7 +81,7 @@ func (b *Board) Put(statuses []*api.ServiceStatus) {
 	for _, e := range entries {
 		b.ahead = max(b.ahead, fleet.Millis(e.full.At.GetFleetMs())-clock.Boot())
 		b.remove(e.full.Service)
-		if !e.full.Deleted {
+		if !e.full.Deleted || e.full.Health != nil { // A deleted service is listed while a program of its is left.
 			b.services[e.full.Service] = e
 		}
 	}
@@ -150,7 +150,7 @@ func (b *Board) read(req *api.StatusRequest) (*api.StatusResponse, <-chan struct
 	names, changed := b.names, b.changed.Next()
 	if req.Service != "" {
 		e := b.services[req.Service]
-		if e == nil {
+		if e == nil || e.full.Deleted {
 			return nil, nil, connect.NewError(connect.CodeNotFound,
 				fmt.Errorf("there is no service %q: `fleetwave status` lists them", req.Service))
 		}
