@@ -8,6 +8,6 @@
 
 **Fix.** If it has found no quiet moment by then, it lets go of its locks, listeners and BPF objects, starts the successor, and passes its remaining connections for one more drain. Keeping new clients waiting until it is quiet was rejected: with a long drain that is an outage.
 
-**Cost.** For up to one drain, a host has two such processes for the service. A switch in that time does not wait for the old one's clients before it signals the program.
+**Cost.** For up to one drain, a host has two such processes for the service. A switch in that time waits for the old one as for a client.
 
 **Test.** `TestAHandOverCutsNoRequestOfAServiceThatAlwaysHasOne` in internal/host/supervisor.

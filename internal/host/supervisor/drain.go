@@ -56,6 +56,7 @@ func (s *supervisor) drain(p *program) {
 	s.lookIntoHome(p)
 	s.mu.Lock()
 	limit, stateful := fleet.Millis(fleet.DrainFor(p.status).Ms), p.isStateful()
+	justAdopted := p.status.AdoptedNs != 0 && s.now() < time.Duration(p.status.AdoptedNs)+p.drainLimit()
 	sound := p.status.Fault == api.Program_FAULT_UNSPECIFIED
 	s.mu.Unlock()
 	began := time.Now()
@@ -66,6 +67,9 @@ func (s *supervisor) drain(p *program) {
 		p.awaitClients(p.patience, limit/2-min(time.Since(began), limit/4), p.wantsSteering())
 		if sound { // One that has failed may never answer.
 			p.awaitRequests(limit/2 - time.Since(began))
+		}
+		if sound && justAdopted {
+			s.awaitFormerClients(p, max(limit/2-time.Since(began), 0))
 		}
 		p.backend.CloseIdleConnections()
 	}

@@ -285,7 +285,7 @@ func TestAHandOverCutsNoRequestOfAServiceThatAlwaysHasOne(t *testing.T) {
 		t.Run(front.String(), func(t *testing.T) {
 			r := newRig(t, front)
 			r.run.DrainMs = (20 * time.Second).Milliseconds()
-			p := r.serve(supervisortest.Command("v1"))
+			p := r.serve(supervisortest.Command("v1", supervisortest.DiesOnSIGTERM))
 			// The first client uses up the hand-over's drain. The second comes late in that time.
 			r.beginUpload()
 			r.replace(time.Hour)
@@ -293,10 +293,10 @@ func TestAHandOverCutsNoRequestOfAServiceThatAlwaysHasOne(t *testing.T) {
 			finish := r.beginUpload()
 			r.awaitAdoption(p)
 			r.expect("/", "v1")
+			r.serve(supervisortest.Command("v2"))
 			if answer := finish(); answer != "v1!" {
 				t.Errorf("the late request got %q", answer)
 			}
-			r.serve(supervisortest.Command("v2"))
 			r.await(p.Id, forgotten)
 			r.expect("/", "v2")
 		})

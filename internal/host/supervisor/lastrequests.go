@@ -7,8 +7,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 // A service may always have a request under way. Its supervisor then gives up all that an exit would give up, except for its connections,
@@ -68,4 +71,15 @@ func keepOnlyConnections(kept []int) {
 func hasGivenWay(procPath string) bool {
 	lock, _ := os.Readlink(procPath + "/fd/" + strconv.Itoa(lockFD))
 	return lock == os.DevNull
+}
+
+// awaitFormerClients returns once no earlier supervisor is passing clients to an adopted program, or the limit is up.
+func (s *supervisor) awaitFormerClients(p *program, limit time.Duration) {
+	ctx, cancel := withRunningTimeout(p.patience, limit)
+	defer cancel()
+	killEach(s.dir, func(path, dir string) bool {
+		for dir == s.dir && hasGivenWay(path) && wait.Sleep(ctx, drainPoll) {
+		}
+		return false
+	})
 }
