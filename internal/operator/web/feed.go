@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -86,7 +87,8 @@ func (s receivedStatus) event(name string) []byte {
 		return nil
 	}
 	held := time.Since(s.at).Milliseconds()
-	data, err := encode.Marshal(&api.StatusResponse{Services: s.Services, AgeMs: s.AgeMs + held, FleetMs: s.FleetMs + held})
+	services := slices.DeleteFunc(slices.Clone(s.Services), (*api.ServiceStatus).GetDeleted) // Those appear only among the problems.
+	data, err := encode.Marshal(&api.StatusResponse{Services: services, AgeMs: s.AgeMs + held, FleetMs: s.FleetMs + held})
 	if err != nil {
 		return nil
 	}
