@@ -11,3 +11,5 @@
 **Cost.** That of HO23.
 
 **Test.** `TestUsersAndHomesOutliveTheAgentsDataFolder` in internal/host/volume.
+
+**Later** the homes of an identity folder that is a mount point went inside it, unless it is in memory or programs can get no view of their own. `TestAHomeOutlivesTheDataFolderIfTheIdentityIsAMountPoint` shows it.

@@ -11,3 +11,5 @@
 **Cost.** A host whose folder is missing starts no program of that service until an operator acts. The identity folder has new files.
 
 **Test.** `TestNoEmptyVolumeStandsInForOneWhoseDiskIsMissing` in internal/host/volume. `TestOldFilesBeneathAMountPointDoNotStandInForTheDisk` in internal/host/volume.
+
+**Later** an upgraded agent learnt to miss an absolute folder of which it has no record yet, by its memory of having started the release. `TestAFolderOfAnEarlierVersionIsMissedWithoutARecord` shows it.

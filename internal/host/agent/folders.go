@@ -34,12 +34,21 @@ func foldersOf(service string, run *api.Run) foldersKey {
 
 func (l *loop) findFolders(service string, find reconcile.FindFolders, done func(bool, error)) {
 	go func() {
-		found, err := l.Volumes.Find(service, find.Release.GetRun(), find.Idle)
+		found, err := l.searchFolders(service, find)
 		l.post(func() {
 			l.folders[foldersOf(service, find.Release.GetRun())] = found
 			done(found.HomeInUse, err)
 		})
 	}()
+}
+
+func (l *loop) searchFolders(service string, find reconcile.FindFolders) (volume.Folders, error) {
+	if find.RanHere {
+		if err := l.Volumes.CheckUnrecorded(service, find.Release.GetRun()); err != nil {
+			return volume.Folders{}, err
+		}
+	}
+	return l.Volumes.Find(service, find.Release.GetRun(), find.Idle)
 }
 
 // adoptFolders records the folders of the programs that an earlier agent has left running.

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -16,6 +17,8 @@ type FindFolders struct {
 	Release *api.Release
 	// Idle says that no program of the service has any process, so the folders may be moved.
 	Idle bool
+	// RanHere says that a good release with the same run.data has been started on this host.
+	RanHere bool
 }
 
 // A folderSearch is the latest FindFolders for one release. Those of different releases may overlap, since a disk can hang.
@@ -49,7 +52,10 @@ func (m *Machine) hasFolders(r *api.Release) bool {
 	}
 	last.running, last.began = true, m.now
 	idle := m.program(func(p *api.Program) bool { return p.Phase != api.Program_PHASE_ENDED }) == nil
-	m.act(Action{FindFolders: &FindFolders{Release: r, Idle: idle}, Why: "find the folders of " + name(r)})
+	ranHere := slices.ContainsFunc(m.good(), func(good *api.Release) bool {
+		return m.record(good).GetStarted() && good.Run.GetData() == r.Run.GetData()
+	})
+	m.act(Action{FindFolders: &FindFolders{Release: r, Idle: idle, RanHere: ranHere}, Why: "find the folders of " + name(r)})
 	return m.hasFolders(r) // This asks for a step in case it hangs.
 }
 
