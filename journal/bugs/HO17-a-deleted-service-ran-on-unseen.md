@@ -4,7 +4,7 @@
 
 **How it showed.** Its program had data and ignored its signal. It kept its port, and no command showed it.
 
-**Cause.** A deleted service's status was always empty, and relays dropped it.
+**Cause.** The leader ignored all reports on a deleted service, and relays dropped its status.
 
 **Fix.** The status says which hosts still wait, and is listed for that long. `status`, `doctor` and the dashboard name it, with the way to end the wait.
 
