@@ -77,6 +77,8 @@ const (
 	maxHostWorkers = 8
 	// queuedChunks is how many decoded chunks may wait for the disk while all workers decode others.
 	queuedChunks = 2
+	// maxScans bounds the builds that a store hashes at once after a restart, and again its bases. Each scan uses every core.
+	maxScans = 2
 	// maxRecent is how many of the latest builds are remembered. A new build looks for its chunks in them and in its base.
 	maxRecent = 4
 	// trashPrefix begins the name of a folder that is waiting to be deleted.
@@ -117,6 +119,7 @@ type Cache struct {
 	indexes indexes
 
 	encoding, decoding buffers
+	scans, baseScans   chan struct{} // semaphores
 
 	cannotClone atomic.Bool              // the file system has refused to share blocks between files
 	released    atomic.Bool              // see HasReleased
@@ -146,6 +149,7 @@ func Open(dir string, o Options) (*Cache, error) {
 		d.workers = min(d.workers, maxHostWorkers)
 	}
 	d.encoding, d.decoding = newBuffers(d.workers), newBuffers(d.workers+queuedChunks)
+	d.scans, d.baseScans = make(chan struct{}, maxScans), make(chan struct{}, maxScans)
 	d.closing, d.stop = context.WithCancel(context.Background())
 	mode := os.FileMode(0o755) // Whatever the umask, a program's own user must be able to reach its files.
 	if o.Private {
@@ -192,6 +196,7 @@ func (d *Cache) findRecord(id string) {
 		m, signature, err := readRecord(filepath.Join(d.dir, id, recordName))
 		if err == nil && m.ID() == id {
 			d.copies[id] = newCopy(d, m, signature)
+			d.copies[id].leftover = true
 		}
 		return err
 	})
@@ -323,13 +328,13 @@ func (d *Cache) checkSpace(need int64, own *Copy) error {
 }
 
 // Get returns the copy of a build, whole or not. The first call for a build that an earlier process left hashes all
-// of it, and takes as long as that does.
+// of it, and takes as long as that does. On a store it first waits for its turn.
 func (d *Cache) Get(id string) (*Copy, bool) {
 	c := d.peek(id)
 	if c == nil {
 		return nil, false
 	}
-	c.scan()
+	c.scanInTurn(d.scans)
 	return c, true
 }
 

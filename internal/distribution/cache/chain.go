@@ -161,12 +161,15 @@ func (c *Copy) linkTo(base *Copy) {
 	c.setLink(l)
 }
 
-// ExpectBases names the builds that later ones are likely to rest on. A store assembles and indexes them once they are whole.
+// ExpectBases names the builds that later ones are likely to rest on. A store hashes them first after a restart,
+// and assembles and indexes them once they are whole.
 func (d *Cache) ExpectBases(ids []string) {
 	d.futureBases.Store(&ids)
 	for _, id := range ids {
 		if c := d.peek(id); c != nil && c.IsWhole() {
 			c.prepareAsBase()
+		} else if c != nil && c.leftover && !c.hastened.Swap(true) {
+			d.inBackground(func() { c.scanInTurn(d.baseScans) })
 		}
 	}
 }

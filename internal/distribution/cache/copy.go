@@ -33,6 +33,9 @@ type Copy struct {
 	placing    sync.RWMutex // shared while a chunk is put in the durable form; exclusive while that is changed for another
 
 	scanned, filesScanned sync.Once
+	scanEnded             chan struct{}
+	leftover              bool        // an earlier process left it
+	hastened              atomic.Bool // its scan has been asked for as a base's
 
 	begun    atomic.Bool               // Begin has been called, so disk space is reserved for the missing chunks
 	grew     atomic.Pointer[time.Time] // when it was added, or last gained a chunk
@@ -42,7 +45,7 @@ type Copy struct {
 }
 
 func newCopy(d *Cache, m *artifact.Manifest, signature *api.Signed) *Copy {
-	c := &Copy{cache: d, manifest: m, signature: signature}
+	c := &Copy{cache: d, manifest: m, signature: signature, scanEnded: make(chan struct{})}
 	c.grew.Store(new(time.Now()))
 	c.files = c.newAssembly(d.dir)
 	c.encoder = encoder{copy: c, pieces: pieceCache{disk: d.disk, path: filepath.Join(c.files.tree.dir, piecesName), manifest: m}}
@@ -142,6 +145,7 @@ func (c *Copy) layOut(base *Copy) error {
 // because whatever failed will fail again in Begin, PutPiece or Verify.
 func (c *Copy) scan() {
 	c.scanned.Do(func() {
+		defer close(c.scanEnded)
 		c.scanFiles()
 		l := c.link.Load()
 		if l == nil {
@@ -154,6 +158,18 @@ func (c *Copy) scan() {
 			_ = c.assembleOnDisk() // The earlier process had begun this.
 		}
 	})
+}
+
+// scanInTurn is scan, for which a store waits for a place in a semaphore. A new build scans its base without that.
+func (c *Copy) scanInTurn(turns chan struct{}) {
+	if c.leftover && c.cache.options.Seed {
+		select {
+		case turns <- struct{}{}:
+			defer func() { <-turns }()
+		case <-c.scanEnded:
+		}
+	}
+	c.scan()
 }
 
 // scanLink finds which chunks c's link holds, and those below it that have not been scanned.

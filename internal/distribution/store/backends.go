@@ -28,6 +28,9 @@ func openBackend(ctx context.Context, name, dataDir string) (folder string, r *r
 	}
 	if u, err := url.Parse(name); err == nil && u.Scheme == "file" {
 		return u.Host + u.Path, nil, nil
+	} else if err == nil && strings.Trim(u.Path, "/") != "" {
+		return "", nil, fmt.Errorf("a bucket's URL has no folder: take %s out of it. If this store has used the bucket before, its builds are at the top. "+
+			"Otherwise add prefix=%s/ to the URL's query", u.Path, strings.Trim(u.Path, "/"))
 	}
 	bucket, err := blob.OpenBucket(ctx, name)
 	if err != nil {

@@ -25,8 +25,10 @@ import (
 
 const (
 	// maxRequests bounds the requests to a remote bucket that are in flight, and so their buffers.
-	maxRequests    = 64
-	requestTimeout = time.Minute
+	maxRequests = 64
+	// backgroundRequests is how many of those a check may have, or a build that nobody is waiting for.
+	backgroundRequests = 8
+	requestTimeout     = time.Minute
 
 	// The object builds/<build>/<number> holds one chunk, encoded as a piece. builds/<build>/manifest holds an
 	// api.Offer.
@@ -39,16 +41,30 @@ type remoteBucket struct {
 	bucket   *blob.Bucket
 	requests chan struct{} // a semaphore
 	claimed  chan struct{} // closed once the bucket is known to be this store's
-	written  sync.Map      // by build, an *atomic.Int64 with the bytes that have been written
+	moved    sync.Map      // by build, its *traffic
+}
+
+// traffic counts the bytes of a build that this process has moved.
+type traffic struct{ read, written atomic.Int64 }
+
+func (r *remoteBucket) trafficOf(build string) *traffic {
+	if r == nil {
+		return new(traffic)
+	}
+	t, _ := r.moved.LoadOrStore(build, new(traffic))
+	return t.(*traffic)
 }
 
 var errNoObject = errors.New("not in the bucket")
 
 func key(build, name string) string { return buildsPrefix + build + "/" + name }
 
-// each runs do for every item, as far in parallel as the bucket allows.
-func each[T any](ctx context.Context, r *remoteBucket, items []T, do func(context.Context, T) error) error {
+func buildOf(key string) string { return path.Base(path.Dir(key)) }
+
+// each runs do for every item, for up to limit at once if the bucket has room.
+func each[T any](ctx context.Context, r *remoteBucket, limit int, items []T, do func(context.Context, T) error) error {
 	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
 	for _, item := range items {
 		if !r.start(running, group, func(ctx context.Context) error { return do(ctx, item) }) {
 			break
@@ -81,7 +97,8 @@ func (r *remoteBucket) read(ctx context.Context, key string, maxBytes int) ([]by
 	}
 	defer object.Close()
 	data := make([]byte, min(object.Size(), int64(maxBytes)+1))
-	_, err = io.ReadFull(object, data)
+	n, err := io.ReadFull(object, data)
+	r.trafficOf(buildOf(key)).read.Add(int64(n))
 	return data, err
 }
 
@@ -90,20 +107,17 @@ func (r *remoteBucket) write(ctx context.Context, key string, data []byte) error
 	defer cancel()
 	err := r.bucket.WriteAll(ctx, key, data, &blob.WriterOptions{ContentType: "application/octet-stream"})
 	if err == nil {
-		count, _ := r.written.LoadOrStore(path.Base(path.Dir(key)), new(atomic.Int64))
-		count.(*atomic.Int64).Add(int64(len(data)))
+		r.trafficOf(buildOf(key)).written.Add(int64(len(data)))
 	}
 	return err
 }
 
 // writtenBytes is how much of a build this process has written to the bucket, which may be nil.
-func (r *remoteBucket) writtenBytes(build string) int64 {
-	if r != nil {
-		if count, ok := r.written.Load(build); ok {
-			return count.(*atomic.Int64).Load()
-		}
-	}
-	return 0
+func (r *remoteBucket) writtenBytes(build string) int64 { return r.trafficOf(build).written.Load() }
+
+// movedBytes adds what it has read.
+func (r *remoteBucket) movedBytes(build string) int64 {
+	return r.writtenBytes(build) + r.trafficOf(build).read.Load()
 }
 
 func (r *remoteBucket) delete(ctx context.Context, key string) error {
@@ -139,7 +153,7 @@ func (r *remoteBucket) builds(ctx context.Context) ([]string, error) {
 // remove deletes a build, unless there is anything beside it that a store would not have written. Other tools name
 // folders after hashes too.
 func (r *remoteBucket) remove(ctx context.Context, build string) error {
-	r.written.Delete(build)
+	r.moved.Delete(build)
 	names, err := r.list(ctx, key(build, ""))
 	if err != nil {
 		return err
@@ -152,12 +166,13 @@ func (r *remoteBucket) remove(ctx context.Context, build string) error {
 	if err := r.delete(ctx, key(build, manifestName)); err != nil {
 		return err
 	}
-	return each(ctx, r, names, func(ctx context.Context, name string) error { return r.delete(ctx, key(build, name)) })
+	return each(ctx, r, maxRequests, names, func(ctx context.Context, name string) error { return r.delete(ctx, key(build, name)) })
 }
 
 // restore begins a copy in the cache from the bucket's manifest, if that exists and is valid. The mirror then downloads
 // the chunks.
 func (s *store) restore(ctx context.Context, build string) error {
+	base, _ := s.awaitTurn(ctx, build)
 	data, err := s.remote.read(ctx, key(build, manifestName), artifact.MaxManifestBytes+envelopeBytes)
 	if err == errNoObject {
 		return nil
@@ -169,6 +184,7 @@ func (s *store) restore(ctx context.Context, build string) error {
 		return nil
 	}
 	if m, err := openManifest(offer, s.id.Recall); err == nil && m.ID() == build {
+		offer.Base = base
 		_, err = s.begin(m, offer)
 		return err
 	}

@@ -4,10 +4,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
+
+// refusalLasts is how long a store counts as failing after an upload that nobody repeats.
+const refusalLasts = time.Minute
 
 // inventory is the builds that are whole, verified and synced in the bucket.
 type inventory struct {
@@ -17,6 +21,8 @@ type inventory struct {
 	unchecked map[string]bool
 	// failing has the builds that the disk or the bucket has refused since one was last stored. "" stands for the bucket itself.
 	failing map[string]bool
+	// refusedAt is when the disk last refused an upload, unless a build has been stored since.
+	refusedAt time.Time
 	// incomplete is true until a remote bucket has been listed.
 	incomplete bool
 	changed    wait.Signal
@@ -28,7 +34,7 @@ func (v *inventory) add(build string) {
 	if v.builds == nil {
 		v.builds = map[string]bool{}
 	}
-	v.builds[build], v.failing = true, nil
+	v.builds[build], v.failing, v.refusedAt = true, nil, time.Time{}
 	delete(v.unchecked, build)
 	v.changed.Fire()
 }
@@ -64,6 +70,13 @@ func (v *inventory) fail(build string) {
 	v.changed.Fire()
 }
 
+func (v *inventory) refuse() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.refusedAt = time.Now()
+	v.changed.Fire()
+}
+
 func (v *inventory) remove(build string) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -87,6 +100,6 @@ func (v *inventory) list() (*api.Inventory, <-chan struct{}) {
 	defer v.mu.Unlock()
 	return &api.Inventory{
 		Builds: slices.Sorted(maps.Keys(v.builds)), Unchecked: slices.Sorted(maps.Keys(v.unchecked)),
-		Failing: len(v.failing) > 0, Incomplete: v.incomplete,
+		Failing: len(v.failing) > 0 || time.Since(v.refusedAt) < refusalLasts, Incomplete: v.incomplete,
 	}, v.changed.Next()
 }

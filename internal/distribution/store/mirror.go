@@ -35,8 +35,8 @@ func (m *mirror) key(chunk int) string { return key(m.copy.Manifest().ID(), strc
 // complete returns nil once the bucket has the whole build. It first reads the chunks that are there, to check them and
 // to fill the cache. It then writes each of the others as soon as the cache gains it, and the manifest last.
 //
-// It calls incomplete if chunks are still missing once all that the bucket has is here.
-func (m *mirror) complete(ctx context.Context, incomplete func()) error {
+// It reads so many chunks at once, and calls incomplete if chunks are still missing once all that the bucket has is here.
+func (m *mirror) complete(ctx context.Context, reads int, incomplete func()) error {
 	build := m.copy.Manifest().ID()
 	names, err := m.list(ctx, key(build, ""))
 	if err != nil {
@@ -47,7 +47,7 @@ func (m *mirror) complete(ctx context.Context, incomplete func()) error {
 		listed[key(build, name)] = true
 	}
 	unread := m.chunks(func(i int) bool { return !m.verified[i] && listed[m.key(i)] || m.verified[i] && !m.copy.Has(i) })
-	if err := each(ctx, m.remoteBucket, unread, m.download); err != nil {
+	if err := each(ctx, m.remoteBucket, reads, unread, m.download); err != nil {
 		return err
 	}
 	if m.copy.HeldBytes() < m.copy.Manifest().Size() {
@@ -109,17 +109,21 @@ func (m *mirror) chunks(chosen func(i int) bool) (chunks []int) {
 	return chunks
 }
 
-// check reads the build back from the bucket. It fails if any of it is wrong, or if the bucket cannot be read.
+var errUnread = errors.New("the bucket could not be read")
+
+// check reads the build back from the bucket. It fails if any of it is wrong, or with errUnread if the bucket cannot be read.
 func (m *mirror) check(ctx context.Context) error {
-	if err := each(ctx, m.remoteBucket, m.chunks(func(int) bool { return true }), m.download); err != nil {
-		return err
+	if err := each(ctx, m.remoteBucket, backgroundRequests, m.chunks(func(int) bool { return true }), m.download); err != nil {
+		return fmt.Errorf("%w: %w", errUnread, err)
 	}
 	if i := slices.Index(m.verified, false); i >= 0 {
 		return fmt.Errorf("the bucket's %s is missing or wrong", m.key(i))
 	}
 	want := m.manifestObject()
 	found, err := m.read(ctx, key(m.copy.Manifest().ID(), manifestName), len(want))
-	if err == nil && !bytes.Equal(found, want) {
+	if err != nil && err != errNoObject {
+		return fmt.Errorf("%w: %w", errUnread, err)
+	} else if err == nil && !bytes.Equal(found, want) {
 		err = errors.New("it differs from the build's")
 	}
 	if err != nil {

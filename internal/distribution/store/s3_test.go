@@ -42,7 +42,7 @@ func writeObjects(ctx context.Context, r *remoteBucket, count int) error {
 	for i := range names {
 		names[i] = fmt.Sprint(i)
 	}
-	return each(ctx, r, names, func(ctx context.Context, name string) error { return r.write(ctx, name, []byte("chunk")) })
+	return each(ctx, r, maxRequests, names, func(ctx context.Context, name string) error { return r.write(ctx, name, []byte("chunk")) })
 }
 
 func slowDown(w http.ResponseWriter) {

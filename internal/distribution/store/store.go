@@ -22,7 +22,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -68,10 +67,9 @@ type store struct {
 	swarm      *transfer.Node
 	inventory  inventory
 	scrubs     scrubPacer
-	leftover   map[string]bool // the builds that an earlier process left in the cache
-	scanSlots  chan struct{}   // a semaphore that limits how many leftover builds are hashed at once
-	begun      wait.Signal     // fires when the cache may have a new copy
-	catalogued wait.Signal     // fires when a catalogue has been adopted
+	begun      wait.Signal // fires when the cache may have a new copy
+	catalogued wait.Signal // fires when a catalogue has been adopted
+	planned    wait.Signal // fires when a build of the backlog may have got its turn
 	running    sync.WaitGroup
 
 	leaders           atomic.Int32  // the open sessions with a leader
@@ -81,7 +79,9 @@ type store struct {
 	mu        sync.Mutex
 	retention retention
 	workers   map[string]*worker
+	backlog   backlog
 	wanted    map[string][]*api.Stage // by service
+	asked     map[string][]*api.Stage // those of them that the swarm has been asked for
 }
 
 // Run runs a store until ctx ends.
@@ -103,7 +103,7 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 	defer server.Close()
 	s := &store{
 		id: cfg.Identity, log: cmp.Or(cfg.Log, slog.Default()),
-		leftover: map[string]bool{}, scanSlots: make(chan struct{}, maxScans), workers: map[string]*worker{},
+		backlog: newBacklog(), workers: map[string]*worker{},
 		scrubs: scrubPacer{gap: testOptions.scrubGap, line: make(chan struct{}, 1)}, retention: retention{grace: testOptions.grace},
 	}
 	folder, remote, err := openBackend(ctx, cfg.Bucket, cfg.DataDir)
@@ -119,10 +119,10 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 		return fmt.Errorf("cannot keep builds in %s: %w", folder, err)
 	}
 	defer s.cache.Close()
+	s.inventory.unchecked, s.inventory.incomplete = map[string]bool{}, remote != nil
 	for _, build := range s.cache.List() {
-		s.leftover[build] = true
+		s.inventory.unchecked[build] = true
 	}
-	s.inventory.unchecked, s.inventory.incomplete = maps.Clone(s.leftover), remote != nil
 	seenPath := filepath.Join(folder, seenName) // It speaks of these builds, so it must come and go with them.
 	s.retention.seen = loadSeen(seenPath)
 	logs, err := openLogs(filepath.Join(cfg.DataDir, "logs"))
@@ -155,6 +155,7 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 	s.running.Go(func() { stop(s.swarm.Run(ctx)) })
 	s.running.Go(func() { marks.Serve(ctx, server.Stream(wire.Guard, api.Role_ROLE_CONTROLLER)) })
 	s.running.Go(func() { s.watchSwarm(ctx) })
+	s.running.Go(func() { s.keepFetching(ctx) })
 	s.running.Go(func() { s.acceptPublishers(ctx, uploads, s.serveUpload) })
 	s.running.Go(func() { s.acceptPublishers(ctx, downloads, s.serveDownload) })
 	s.log.Info("store started", "address", server.Addr(), "builds", len(s.cache.List()))
@@ -192,7 +193,7 @@ func (s *store) follow(ctx context.Context, session *uplink.Session) error {
 	s.running.Go(func() {
 		for sent := (*api.Inventory)(nil); ; {
 			catalogued := s.catalogued.Next()
-			inventory, changed := s.inventory.list()
+			inventory, changed := s.report()
 			if ctx.Err() != nil {
 				return // The workers empty the inventory as they stop, but the builds are not lost.
 			}
@@ -207,22 +208,35 @@ func (s *store) follow(ctx context.Context, session *uplink.Session) error {
 				return
 			case <-changed:
 			case <-catalogued:
+			case <-time.After(retryAfter):
 			}
 		}
 	})
+	first := true
 	for m := range session.Messages {
-		s.onLeaderMessage(ctx, session.Term, m.Catalogue)
+		s.onLeaderMessage(ctx, session.Term, m.Catalogue, first)
+		first = first && m.Catalogue == nil
 	}
 	return nil
 }
 
+// report is the inventory, with what keeps the store from being sound. The channel is closed when the inventory's builds change.
+func (s *store) report() (*api.Inventory, <-chan struct{}) {
+	have, changed := s.inventory.list()
+	have.Failing = have.Failing || s.swarmCannotStore()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	have.Behind = s.backlog.behind(have, clock.Boot())
+	return have, changed
+}
+
 // onLeaderMessage adopts a new catalogue, if the message has one, and removes the builds that have expired.
-func (s *store) onLeaderMessage(ctx context.Context, term uint64, catalogue *api.Catalogue) {
+func (s *store) onLeaderMessage(ctx context.Context, term uint64, catalogue *api.Catalogue, first bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.retention.onMessage(term, catalogue, clock.Boot()) {
 		s.updateReaders()
-		s.fetch(ctx, catalogue)
+		s.adoptCatalogue(ctx, catalogue, first)
 		s.catalogued.Fire()
 	}
 	expired := s.retention.expire()
@@ -247,36 +261,16 @@ func (s *store) emptyTrash() {
 	}
 }
 
-// fetch asks the swarm for the builds in the catalogue. Whole builds stay wanted, so that the swarm repairs any damage.
-func (s *store) fetch(ctx context.Context, catalogue *api.Catalogue) {
-	var bases []string
-	for _, entry := range catalogue.Builds {
-		s.startWorker(ctx, entry.GetStage().GetBuild())
-		if entry.Base {
-			bases = append(bases, entry.GetStage().GetBuild())
-		}
-	}
-	s.cache.ExpectBases(bases)
-	wanted := FetchOrder(catalogue, s.swarm.Flow)
-	for service, stages := range wanted {
-		s.swarm.Want(service, stages)
-	}
-	for service := range s.wanted {
-		if wanted[service] == nil {
-			s.swarm.Drop(service)
-		}
-	}
-	s.wanted = wanted
-}
-
 // adopt starts to maintain builds that were in the bucket before the store started.
 func (s *store) adopt(ctx context.Context, builds []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, build := range builds {
 		s.retention.found(build, clock.Boot())
+		s.backlog.add(build)
 		s.startWorker(ctx, build)
 	}
+	s.fetch()
 	s.updateReaders()
 }
 

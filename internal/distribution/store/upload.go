@@ -199,7 +199,7 @@ func (s *store) receiveBuild(ctx context.Context, u *upload) error {
 			}
 			// A delta that cannot be decoded is not the publisher's last word: the next round asks for whole chunks.
 			takesDeltas := rounds == 1 && offer.Base != "" && (s.holds(offer.Base) || c.BaseFor(-1) == offer.Base)
-			if err := u.receiveChunks(c, missing, takesDeltas); err != nil {
+			if err := s.receiveChunks(u, c, missing, takesDeltas); err != nil {
 				return err
 			}
 			continue
@@ -236,11 +236,19 @@ func openManifest(offer *api.Offer, open func(*api.Signed, proto.Message) error)
 // begin creates a build's copy in the cache, and notifies the swarm and the build's worker.
 func (s *store) begin(m *artifact.Manifest, offer *api.Offer) (*cache.Copy, error) {
 	c, err := s.cache.Begin(m, offer.Signature, offer.Base)
-	if err == nil {
-		s.swarm.Added(m.ID())
-		s.begun.Fire()
+	if err != nil {
+		return nil, s.diskRefused(err)
 	}
-	return c, err
+	s.swarm.Added(m.ID())
+	s.begun.Fire()
+	return c, nil
+}
+
+// diskRefused records an error of the disk that no worker sees, and returns it.
+func (s *store) diskRefused(err error) error {
+	s.failures.Add(1)
+	s.inventory.refuse()
+	return err
 }
 
 // pin keeps a build from being removed, whatever the catalogue says, until a while after release is called.
@@ -249,6 +257,8 @@ func (s *store) pin(ctx context.Context, build string) (release func()) {
 	defer s.mu.Unlock()
 	s.retention.uploadBegan(build, clock.Boot())
 	s.startWorker(ctx, build)
+	s.backlog.remove(build)
+	s.fetch()
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -266,7 +276,7 @@ func (u *upload) missingChunks(c *cache.Copy) (chunks []uint32) {
 }
 
 // receiveChunks asks the publisher for the missing chunks, and stores that many deliveries.
-func (u *upload) receiveChunks(c *cache.Copy, missing []uint32, takesDeltas bool) error {
+func (s *store) receiveChunks(u *upload, c *cache.Copy, missing []uint32, takesDeltas bool) error {
 	if err := sendReceipt(u.conn, &api.Receipt{Lacks: missing, DoneBytes: c.HeldBytes(), TakesDeltas: takesDeltas}); err != nil {
 		return err
 	}
@@ -289,8 +299,10 @@ func (u *upload) receiveChunks(c *cache.Copy, missing []uint32, takesDeltas bool
 				return nil // Either side's copy of the base may be damaged.
 			case undecodable:
 				return rejection{err}
+			case err != nil:
+				return s.diskRefused(err)
 			}
-			return err
+			return nil
 		})
 	}
 	return checkers.Wait()

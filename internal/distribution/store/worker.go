@@ -17,8 +17,6 @@ const (
 	minScrubGap         = 5 * time.Second
 	// scrubBytesPerFile is what seeking to a file costs a disk.
 	scrubBytesPerFile = 128 << 10
-	// maxScans bounds the builds being hashed at once after a restart. Each scan uses every core.
-	maxScans = 2
 )
 
 var errExpired = errors.New("the build is no longer kept")
@@ -115,7 +113,10 @@ func (s *store) maintain(ctx context.Context, build string) {
 		log.Info("stored a build", "bytes", c.Manifest().Size())
 		err := s.awaitDamage(ctx, c, remoteCopy)
 		s.inventory.remove(build)
-		if ctx.Err() == nil {
+		if errors.Is(err, errUnread) {
+			s.inventory.fail(build)
+			s.waitToRetry(ctx, "cannot check a build", err, "build", fleet.Short(build))
+		} else if ctx.Err() == nil {
 			s.damaged.Add(1)
 			log.Error("a build is damaged; it is out of the inventory until it is repaired", "err", err)
 			// There may be more damage. Scrub drops every bad chunk, so that all are fetched again together.
@@ -128,7 +129,7 @@ func (s *store) maintain(ctx context.Context, build string) {
 func (s *store) awaitCopy(ctx context.Context, build string) *cache.Copy {
 	for askRemote := s.remote != nil; ; {
 		begun := s.begun.Next()
-		if c := s.open(build); c != nil {
+		if c, found := s.cache.Get(build); found {
 			return c
 		}
 		if askRemote {
@@ -146,23 +147,14 @@ func (s *store) awaitCopy(ctx context.Context, build string) *cache.Copy {
 	}
 }
 
-// open returns the cache's copy of a build, or nil. A copy that an earlier process left is hashed first.
-func (s *store) open(build string) *cache.Copy {
-	if s.leftover[build] {
-		s.scanSlots <- struct{}{}
-		defer func() { <-s.scanSlots }()
-	}
-	c, _ := s.cache.Get(build)
-	return c
-}
-
 // awaitStored returns nil when the build is whole, verified and synced in the bucket.
 func (s *store) awaitStored(ctx context.Context, c *cache.Copy, remoteCopy *mirror) error {
 	salvaging, stop := context.WithCancel(ctx)
 	defer stop()
 	s.running.Go(func() { c.SalvageWhenStalled(salvaging) })
 	if remoteCopy != nil {
-		if err := remoteCopy.complete(ctx, func() { s.inventory.setUnchecked(c.Manifest().ID(), false) }); err != nil {
+		_, requests := s.awaitTurn(ctx, c.Manifest().ID())
+		if err := remoteCopy.complete(ctx, requests, func() { s.inventory.setUnchecked(c.Manifest().ID(), false) }); err != nil {
 			return err
 		}
 	}
@@ -207,11 +199,12 @@ func (s *store) awaitDamage(ctx context.Context, c *cache.Copy, remoteCopy *mirr
 		case <-rested:
 			line = s.scrubs.line
 		case line <- struct{}{}:
-			time.AfterFunc(scrubTime(c, remoteCopy != nil), func() { <-s.scrubs.line })
+			paidFor := time.Now().Add(scrubTime(c, remoteCopy != nil))
 			err := c.ScrubDisk(ctx)
 			if err == nil && remoteCopy != nil {
 				err = remoteCopy.check(ctx)
 			}
+			time.AfterFunc(time.Until(paidFor), func() { <-s.scrubs.line })
 			if err != nil {
 				return err
 			}
@@ -224,7 +217,7 @@ func (s *store) awaitDamage(ctx context.Context, c *cache.Copy, remoteCopy *mirr
 // so a build that has been removed delays no other.
 type scrubPacer struct {
 	gap  time.Duration // the shortest wait before a scrub
-	line chan struct{} // has room for one; builds wait in turn to send to it, and it is emptied when a scrub has been paid for
+	line chan struct{} // has room for one; builds wait in turn to send to it, and it is emptied when a scrub has ended and been paid for
 }
 
 // rest is how long a build waits before it joins the line. A large one is not read back while it is still being spread.
