@@ -45,7 +45,7 @@ func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeR
 		d.WaitingBecause = t.past.whyNobodyIsServed()
 	}
 	if t != nil {
-		d.FailingStores, d.LeaderIsNew = t.leader.FailingStores(), t.leader.IsNew()
+		d.FailingStores, d.StoresBehind, d.LeaderIsNew = t.leader.FailingStores(), t.leader.StoresBehind(), t.leader.IsNew()
 		d.Linked, d.PresentHostCount = t.driver.Linked(), uint32(t.leader.Present().GetCardinality())
 		d.AgentVersions = t.leader.CountHosts(api.Fact_KIND_AGENT_VERSION)
 		d.SupervisorVersions = t.leader.CountHosts(api.Fact_KIND_SUPERVISOR_VERSION)

@@ -23,6 +23,7 @@ type stores struct {
 	inventories map[string]map[string]bool // by store, then by build
 	unchecked   map[string]map[string]bool // likewise, what each has yet to hash after a restart
 	failing     map[string]bool            // by store
+	behind      map[string]uint32          // by store: how many builds it has yet to get back
 	incomplete  map[string]bool            // by store: it has yet to list its bucket
 	// forgotten has, by store, the builds that it keeps although the controllers have forgotten them.
 	forgotten map[string][]*api.Build
@@ -44,7 +45,7 @@ func newStores(current *state.State) *stores {
 	s := &stores{
 		unchecked: map[string]map[string]bool{}, failing: map[string]bool{}, incomplete: map[string]bool{},
 		inventories: map[string]map[string]bool{}, forgotten: map[string][]*api.Build{}, away: map[string]*absence{},
-		upToDate: map[string]storesVersion{},
+		upToDate: map[string]storesVersion{}, behind: map[string]uint32{},
 	}
 	for store, since := range current.StoresAway() {
 		s.away[store] = &absence{since: fleet.Millis(since)}
@@ -67,6 +68,9 @@ func (s *stores) Inventory(store string, inventory *api.Inventory) {
 	if delete(s.failing, store); inventory.GetFailing() {
 		s.failing[store] = true
 	}
+	if delete(s.behind, store); inventory.GetBehind() > 0 {
+		s.behind[store] = inventory.Behind
+	}
 	delete(s.away, store)
 	s.changes++
 }
@@ -77,6 +81,7 @@ func (s *stores) StoreLost(store string) {
 	delete(s.unchecked, store)
 	delete(s.incomplete, store)
 	delete(s.failing, store)
+	delete(s.behind, store)
 	delete(s.forgotten, store)
 	if s.away[store] == nil {
 		s.away[store] = &absence{}
@@ -140,6 +145,14 @@ func (s *stores) AnyStoreConnected() bool { return len(s.inventories) > 0 }
 
 // FailingStores names the connected stores that cannot keep builds.
 func (s *stores) FailingStores() []string { return slices.Sorted(maps.Keys(s.failing)) }
+
+// StoresBehind says, by store, how many builds it has yet to get back.
+func (s *stores) StoresBehind() map[string]uint32 { return maps.Clone(s.behind) }
+
+// inReach returns those of a build's stores that have not been lost since they said that they had it.
+func (s *stores) inReach(b *api.Build) []string {
+	return slices.DeleteFunc(slices.Clone(b.GetStores()), func(store string) bool { return s.away[store] != nil })
+}
 
 // InSomeStore reports whether a connected store holds the build, or is checking it.
 func (s *stores) InSomeStore(build string) bool {

@@ -132,3 +132,18 @@ func TestBuildsThatAStolenStoreMadeUpMakeWayOnceItIsRevoked(t *testing.T) {
 		t.Error("the honest store's build is not taken back")
 	}
 }
+
+func TestNoRolloutOpensOnTheLastWordOfAStoreThatIsGone(t *testing.T) {
+	r := newRig(t, 3, nil)
+	holds := &api.Inventory{Builds: []string{r.Publish("v1")}}
+	r.leader.Inventory("store-a", holds)
+	r.leader.StoreLost("store-b")
+	r.ship("v1")
+	if r.runFor(10 * time.Second); len(r.Svc().Latest().Waves) > 0 {
+		t.Fatal("a wave has opened")
+	}
+	r.leader.Inventory("store-b", holds)
+	if r.runFor(10 * time.Second); len(r.Svc().Latest().Waves) == 0 {
+		t.Error("no wave has opened, although the store is back")
+	}
+}

@@ -49,9 +49,9 @@ func (p *progress) nextWaveStep() decision {
 		} else if watch := p.watchForFault(); watch.what != "" {
 			return decision{wait: watch}
 		}
-	} else if b := p.svc.Build(p.Release.Build); b.GetReady() == nil {
+	} else if regions := p.state.StoreRegions(p.stores.inReach(p.svc.Build(p.Release.Build))); len(regions) < state.ReadyRegions {
 		return decision{wait: waitf("the build to be in stores of %d regions (it is in %s)", state.ReadyRegions,
-			cmp.Or(strings.Join(p.state.StoreRegions(b.GetStores()), ", "), "none yet"))}
+			cmp.Or(strings.Join(regions, ", "), "none yet"))}
 	}
 
 	switch {

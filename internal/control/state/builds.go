@@ -107,6 +107,23 @@ func (s *State) buildStored(svc *Service, stored *api.BuildStored) error {
 	return nil
 }
 
+// checkNoLastCopy refuses to let a store go if no other is known to have one of its builds.
+func (s *State) checkNoLastCopy(n *api.Node) error {
+	if n.Role != api.Role_ROLE_STORE {
+		return nil
+	}
+	for _, svc := range s.Services() {
+		for _, b := range svc.Builds {
+			elsewhere := slices.ContainsFunc(b.Stores, func(store string) bool { return store != n.Name })
+			if !elsewhere && slices.Contains(slices.Concat(b.Stores, b.AbsentStores), n.Name) {
+				return reject(Conflict, "%[1]s may have the only copy of build %[2]s of %[3]s: let another store fetch it first or, "+
+					"if its builds are gone for good, give them up with `fleetwave hosts revoke %[1]s`, and then retire it", n.Name, fleet.Short(b.Id), svc.Name())
+			}
+		}
+	}
+	return nil
+}
+
 // forgetStore removes a store from the holders of every build.
 func (s *State) forgetStore(name string) {
 	without := func(stores []string) []string {

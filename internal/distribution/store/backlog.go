@@ -121,14 +121,16 @@ func (b *backlog) plan(have *api.Inventory, progress func(build string) int64, n
 		return cmp.Or(cmp.Compare(b.missed[x].stalledAt, b.missed[y].stalledAt), b.listed[x].rank-b.listed[y].rank)
 	})
 	next := slices.DeleteFunc(slices.Clone(waiting), awaitsBase)
-	if len(waiting) > 0 && !moving && turns == 0 && (len(next) == 0 || b.missed[next[0]].stalledAt != 0) {
+	if len(waiting) > 0 && !moving {
 		first := waiting[0]
 		for range line { // Builds may be each other's bases, and then one of them has to begin.
 			if awaitsBase(first) {
 				first = b.listed[first].GetBase()
 			}
 		}
-		next = []string{first}
+		if !slices.Contains(next, first) {
+			next = slices.Insert(next, 0, first)
+		}
 	}
 	for _, build := range next[:min(len(next), maxTurns-turns)] {
 		b.missed[build].waiting, b.missed[build].hasTurn = false, true

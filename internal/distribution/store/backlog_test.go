@@ -50,7 +50,7 @@ func (r *refill) fetches(want string) {
 }
 
 func TestABacklogComesTwoAtATimeAndAfterItsBases(t *testing.T) {
-	r := newRefill(t, "s!<a z<s y<s x<s b<a a<s")
+	r := newRefill(t, "s<a! z<s y<s x<s b<a a<s")
 	r.fetches("s")
 	r.store("s")
 	r.fetches("y z")

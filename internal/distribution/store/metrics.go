@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
@@ -33,6 +32,6 @@ func (s *store) measure(p *metrics.Scrape) {
 	case !catalogued:
 		p.Unhealthy("has yet to hear which builds to keep")
 	case whole.Behind > 0:
-		p.Unhealthy(fmt.Sprintf("has yet to fetch or check %d of the builds that other stores have", whole.Behind))
+		p.Unhealthy("has yet to fetch or check %d of the builds that other stores have", whole.Behind)
 	}
 }

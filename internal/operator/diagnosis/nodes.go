@@ -231,8 +231,15 @@ func (s *Survey) storeProblems() []Problem {
 	for _, store := range s.Leader.FailingStores {
 		problems = append(problems, Problem{
 			Kind: Node, Subject: store, Title: "Store " + store + " cannot keep builds",
-			Detail: sentences("Its disk or its bucket is failing", "New builds wait, unless stores of two other regions take them"),
+			Detail: sentences("Its disk or its bucket is failing, or full", "New builds wait, unless stores of two other regions take them"),
 			Next:   "look in its log for the error",
+		})
+	}
+	for _, store := range slices.Sorted(maps.Keys(s.Leader.StoresBehind)) {
+		problems = append(problems, Problem{
+			Kind: Node, Subject: store, Title: "Store " + store + " has yet to fetch or check " + count(int(s.Leader.StoresBehind[store]), "build"),
+			Detail: sentences("Until then another store may have the only copy"),
+			Next:   "wait for that before you replace or retire another store",
 		})
 	}
 	return problems
