@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 )
 
@@ -12,7 +11,7 @@ func TestTheLastHolderOfABuildIsRetiredOnlyOnceThatIsGivenUp(t *testing.T) {
 	l := New(t, 1, nil)
 	l.Publish("v1")
 	l.Must(change("store-b", api.ChangeNodeRequest_ACTION_RETIRE))
-	l.Refuse(change("store-a", api.ChangeNodeRequest_ACTION_RETIRE), state.Conflict, "only copy")
+	rejected(l, change("store-a", api.ChangeNodeRequest_ACTION_RETIRE), "only copy")
 	l.Must(change("store-a", api.ChangeNodeRequest_ACTION_REVOKE))
 	l.Must(change("store-a", api.ChangeNodeRequest_ACTION_RETIRE))
 }
