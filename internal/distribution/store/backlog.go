@@ -80,10 +80,10 @@ func (b *backlog) waits(build string) bool { return b.missed[build] != nil && b.
 // isOld reports whether a build is in the backlog, and no host needs it.
 func (b *backlog) isOld(build string) bool { return b.missed[build] != nil && !b.listed[build].needed }
 
-// behind counts the builds that another store has, and that this one should have by now.
+// behind counts the builds that another store has, and that this one should have by now. One that it has yet to check is not lacking.
 func (b *backlog) behind(have *api.Inventory, now time.Duration) (n uint32) {
 	for build, due := range b.due {
-		if now >= due && b.listed[build].GetStored() && !among(have.Builds, build) {
+		if now >= due && b.listed[build].GetStored() && !among(have.Builds, build) && !among(have.Unchecked, build) {
 			n++
 		}
 	}

@@ -102,6 +102,9 @@ func TestAStoreIsBehindByWhatItMissedLostOrHasLongLacked(t *testing.T) {
 		}
 	}
 	want(1, "when empty")
+	r.have.Unchecked = []string{"old"}
+	want(0, "while it checks what it has")
+	r.have.Unchecked = nil
 	r.store("old")
 	r.list(storedElsewhere("new old"), false, r.now)
 	r.list(storedElsewhere("new old"), true, r.now)

@@ -32,6 +32,6 @@ func (s *store) measure(p *metrics.Scrape) {
 	case !catalogued:
 		p.Unhealthy("has yet to hear which builds to keep")
 	case whole.Behind > 0:
-		p.Unhealthy("has yet to fetch or check %d of the builds that other stores have", whole.Behind)
+		p.Unhealthy("has yet to fetch %d of the builds that other stores have", whole.Behind)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -247,6 +248,9 @@ func (o *operator) finish(ctx context.Context) error {
 		}
 		return nil
 	})
+	if err == nil {
+		o.awaitAnnounced(ctx)
+	}
 	if err = errors.Join(err, o.Converge(ctx, recoveryTimeout)); err != nil {
 		return fmt.Errorf("P10: %w", err)
 	}
@@ -254,6 +258,24 @@ func (o *operator) finish(ctx context.Context) error {
 		_, err = o.Commits(ctx) // The checker reads the recorded answers.
 	}
 	return errors.Join(err, o.ReadBranch(func(*branch.Branch) {}))
+}
+
+// awaitAnnounced waits for what the head has gone around, and Fleetwave says will follow: settings that get a second try, and commits
+// that await a verdict. The gap before their rollouts is not rest. Their pauses may rightly outlast the wait.
+func (o *operator) awaitAnnounced(ctx context.Context) {
+	_ = testbed.Retry(ctx, recoveryTimeout, "what is announced", func() error {
+		if o.HasSource() {
+			commits, err := o.Commits(ctx)
+			if err != nil || slices.ContainsFunc(slices.Collect(maps.Values(commits)), branch.AwaitsVerdict) {
+				return errors.Join(err, errors.New("a commit awaits its verdict"))
+			}
+		}
+		service, err := o.bed.API.GetService(ctx, &api.GetServiceRequest{Service: o.Name})
+		if service.GetPendingSettings().GetRollOut() || service.GetActiveRollout() != "" {
+			return errors.New("a rollout is due or running")
+		}
+		return err
+	})
 }
 
 func (o *operator) isHead(commit string) (is bool) {

@@ -237,7 +237,7 @@ func (s *Survey) storeProblems() []Problem {
 	}
 	for _, store := range slices.Sorted(maps.Keys(s.Leader.StoresBehind)) {
 		problems = append(problems, Problem{
-			Kind: Node, Subject: store, Title: "Store " + store + " has yet to fetch or check " + count(int(s.Leader.StoresBehind[store]), "build"),
+			Kind: Node, Subject: store, Title: "Store " + store + " has yet to fetch " + count(int(s.Leader.StoresBehind[store]), "build"),
 			Detail: sentences("Until then another store may have the only copy"),
 			Next:   "wait for that before you replace or retire another store",
 		})

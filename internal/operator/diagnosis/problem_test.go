@@ -59,7 +59,7 @@ func TestEachCauseIsOneProblem(t *testing.T) {
 		"a store's bucket is down": {func() *Survey { s := survey(); s.Leader.FailingStores = []string{"s1"}; return s }(), nil,
 			[]string{"Store s1 cannot keep builds"}},
 		"a store is refilling": {func() *Survey { s := survey(); s.Leader.StoresBehind = map[string]uint32{"s1": 4}; return s }(), nil,
-			[]string{"Store s1 has yet to fetch or check 4 builds"}},
+			[]string{"Store s1 has yet to fetch 4 builds"}},
 		"the relay explains the silence": {survey("r1"), []*api.ServiceStatus{silent("a", 2, "h1", "h2")},
 			[]string{"Relay r1 does not answer"}},
 		"services share builders": {survey(), []*api.ServiceStatus{
