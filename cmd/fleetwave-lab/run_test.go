@@ -40,7 +40,11 @@ func needRoot(t *testing.T) {
 // runLab returns the result of a command, which must exit 0 exactly if that is ok.
 func runLab(t *testing.T, lab string, args ...string) *result.Result {
 	t.Helper()
-	return runLabIn(t, t.TempDir(), lab, args...)
+	dir, err := os.MkdirTemp(t.ArtifactDir(), "run")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return runLabIn(t, dir, lab, args...)
 }
 
 // runLabIn is runLab with the run's folder given.
