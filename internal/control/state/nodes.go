@@ -244,6 +244,9 @@ func (s *State) changeNode(by string, change *api.ChangeNodeRequest) error {
 	case api.ChangeNodeRequest_ACTION_INCLUDE:
 		did, n.ExcludedBecause = "included", ""
 	case api.ChangeNodeRequest_ACTION_RETIRE:
+		if err := s.checkNoLastCopy(n); err != nil {
+			return err
+		}
 		did, n.Retired = "retired", true
 		s.revoke(n)
 	case api.ChangeNodeRequest_ACTION_REVOKE:
