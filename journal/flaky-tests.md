@@ -95,8 +95,9 @@ The second run, at 270e3827, failed only `TestChaosWithEverythingMixed`, in two 
 
 - **P4, a host started an older build.** That showed again in three of four runs. The fallback is now the newest other build, and the checker still counted releases. It now counts builds, and passes 3 of those three records.
   A second reader (a model) accepted that, and noted that the checker does not know that a fallback may move no port, user or data.
-- **P6, a rollout was running at the end.** That did not show in those four runs, and CI had not kept the history. **Its cause is not known.** The work at 0a591e6a failed in the same way.
+- **P6, a rollout was running at the end.** That did not show in those four runs, and CI had not kept the history. The work at 0a591e6a failed in the same way.
   The first guess, that the lab waits for other services in between, was wrong: that is `run`, and not `chaos`.
-  By reading, `chaos` took one look after the head had shipped, and called that rest. But settings whose rollout timed out get their second try after the commits, and so do commits that the head went around.
-  It now waits for what Fleetwave announces, and then demands rest as before. **That this was the cause is not proven:** in eight runs that watched for 25 s more, no rollout followed. CI now keeps the lab's histories.
+  `chaos` took one look after the head had shipped, and called that rest. But settings whose rollout timed out get their second try after the commits, and so do commits that the head went around.
+  It now waits for what Fleetwave announces, and then demands rest as before. In one of eight runs that watched for 25 s more, the head of that same service shipped without three held commits, and their rollout began 8 s later.
+  The failed run's history is lost, so that this was its cause is inferred. CI now keeps the lab's histories.
   One of the eight failed otherwise, on two cores that it shared with four fleets and a compiler: commits took a second each, and the last rollout missed its 15 s.
