@@ -22,8 +22,9 @@ func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
 		return err
 	}
 	inRollout := slices.IndexFunc(stages, func(stage *stageInGoal) bool { return stage.wave != nil })
-	if r := svc.Running(); r != nil && inRollout >= 0 && stages[inRollout].wave.Release.Rollout == r.Id && svc.Loss.Placement == nil {
-		s.adoptWaves(svc, r, stages) // No good release has changed, or it would have ended.
+	sameStable := slices.EqualFunc(stages, svc.stableReleases(), func(stage *stageInGoal, r *api.Release) bool { return stage.stable.GetId() == r.GetId() })
+	if r := svc.Running(); r != nil && inRollout >= 0 && stages[inRollout].wave.Release.Rollout == r.Id && sameStable && svc.Loss.Placement == nil {
+		s.adoptWaves(svc, r, stages)
 		return nil
 	}
 
@@ -120,7 +121,7 @@ func (s *State) checkPlacement(svc *Service, placement *api.Service, goal *api.G
 		next := fleet.StageOf(placement.Stages, host)
 		if to := stages[next]; to != is && (to.stable.GetId() != is.stable.GetId() || to.wave != nil || is.wave != nil) {
 			return reject(Conflict, "this would move %s into stage %s of %s, and so to another release: apply the service's present file first, "+
-				"or give the host its present labels", host.Name, placement.Stages[next].Name, svc.Name())
+				"give the host its present labels, or retire it if it is gone", host.Name, placement.Stages[next].Name, svc.Name())
 		}
 	}
 	return nil

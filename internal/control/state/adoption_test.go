@@ -277,3 +277,13 @@ func TestKeysAreNotRetiredBeforeKeep(t *testing.T) {
 	kept(l, last)
 	l.Must(retire)
 }
+
+func TestASecretStaysRolledBackBesideARolloutThatTheBackupHas(t *testing.T) {
+	l := withPasswords(t)
+	inStages(l, 2)
+	shipped(l, "v2")
+	waiting := l.Svc().Stable().Sequence
+	rotated(l, "bad")
+	entered(l, 1, waiting)
+	kept(l, restoredAfter(l, func() { l.Must(rollbackBy(&api.RollbackRequest{Secret: "main"})) }))
+}

@@ -165,6 +165,7 @@ func (a *app) rollbackCommand() *cobra.Command {
 			return a.show(r, func() {
 				if now := a.fetchOutcome(ctx, r.Service); request.Secret == "" {
 					a.printUndone(r, now)
+					a.printWithdrawnWith(ctx, r)
 				} else {
 					back := versionOf(now.GetGoal().GetStable(), request.Secret)
 					a.printf("Rolled back secret %s. Hosts are returning to %s of it, and keep their builds.", request.Secret, back)
