@@ -36,14 +36,15 @@ type world struct {
 	repo    string
 	service *api.Service
 
-	mu      sync.Mutex
-	line    []*api.Commit
-	dropped []string
-	live    string // the commit of the stable release
-	largest int    // batch
-	claimed map[string]bool
-	lost    bool
-	full    bool // ObserveCommits refuses
+	mu                   sync.Mutex
+	line                 []*api.Commit
+	dropped              []string
+	live                 string // the commit of the stable release
+	doubted, otherBranch bool
+	largest              int // batch
+	claimed              map[string]bool
+	lost                 bool
+	full                 bool // ObserveCommits refuses
 	// mustWait is the answer to ExtendClaim, whose latest request is extended.
 	mustWait bool
 	extended *api.ExtendClaimRequest
@@ -134,7 +135,7 @@ func (w *world) head() string {
 func (w *world) GetService(_ context.Context, req *api.GetServiceRequest) (*api.GetServiceResponse, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	answer := &api.GetServiceResponse{Service: w.service, Head: w.head(), Dropped: w.dropped}
+	answer := &api.GetServiceResponse{Service: w.service, Head: w.head(), Dropped: w.dropped, HeadOfOtherBranch: w.otherBranch}
 	answer.Goal = &api.GoalView{Stable: &api.Release{Commit: w.live}}
 	for _, c := range w.line {
 		if req.GetWithBranch() {
@@ -158,7 +159,7 @@ func (w *world) ObserveCommits(_ context.Context, req *api.ObserveCommitsRequest
 	if w.full || proto.Size(req) > 1<<20 {
 		return nil, wire.Refusal(connect.CodeInvalidArgument, errors.New("too much"))
 	}
-	if req.Rewritten {
+	if w.doubted = req.Doubted; req.Rewritten {
 		fmt.Fprint(&w.logs, "[rewritten]")
 		kept := 1 + slices.IndexFunc(w.line, func(c *api.Commit) bool { return c.Id == req.Fork })
 		for _, c := range w.line[kept:] {

@@ -316,10 +316,7 @@ func (m *mirror) rewrite(ctx context.Context, src *api.Source, branch []string, 
 	kept := sort.Search(len(branch), func(i int) bool {
 		var contained bool
 		if err == nil && branch[i] != tip {
-			contained, err = m.ask(ctx, "rev-parse", "--quiet", "--verify", "--end-of-options", branch[i]+"^{commit}")
-		}
-		if contained {
-			contained, err = m.contains(ctx, tip, branch[i])
+			contained, err = m.includes(ctx, tip, branch[i])
 		}
 		return !contained
 	})
@@ -370,6 +367,14 @@ func (m *mirror) descendants(ctx context.Context, from, to string) (map[string]c
 
 func (m *mirror) contains(ctx context.Context, descendant, ancestor string) (bool, error) {
 	return m.ask(ctx, "merge-base", "--is-ancestor", ancestor, descendant)
+}
+
+// includes is contains for a commit that may not be here.
+func (m *mirror) includes(ctx context.Context, tip, commit string) (bool, error) {
+	if here, err := m.ask(ctx, "rev-parse", "--quiet", "--verify", "--end-of-options", commit+"^{commit}"); err != nil || !here {
+		return false, err
+	}
+	return m.contains(ctx, tip, commit)
 }
 
 // ask runs a command that says no by exiting with 1. Any other failure is no answer.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -12,8 +13,8 @@ import (
 )
 
 // A git server with replicas can answer with a tip that the branch had earlier. That looks just like a force push back to that commit,
-// and to believe it would roll older code out. So an earlier tip is believed only once it has lasted. One that would bring back a commit
-// whose revert is live is never believed, until there is a new commit on top of it. See journal/stale-tips.md.
+// and to believe it would roll older code out. So an earlier tip is believed only once it has lasted, and no commit sets out meanwhile. One
+// that lacks a live commit is never believed: that takes a new commit on top, a rollback or another source.branch. See journal/stale-tips.md.
 
 const (
 	// rewindAfter is how long an earlier tip must last, with no builder seeing the controllers' head meanwhile.
@@ -22,19 +23,22 @@ const (
 	doubtPoll = time.Second
 	// maxAnswerWeight is the most that one answer adds to how long a tip has lasted. Nothing is known of a longer gap between two.
 	maxAnswerWeight = 5 * time.Second
+	// namedWithin is how many of a tip's newest commits are searched for the id of the head.
+	namedWithin = 100
 )
 
-// A doubt is how long the repository has kept showing an earlier tip in place of the controllers' head.
+// A doubt is how long the repository has kept showing earlier tips in place of the controllers' head.
 type doubt struct {
-	head, tip string
-	lasted    time.Duration
-	seen      time.Time
+	head     string
+	reported bool // whether the controllers have been told
+	lasted   time.Duration
+	seen     time.Time
 }
 
 // note records one more answer with an earlier tip. Known is what the controllers said just before.
-func (d *doubt) note(known *api.GetServiceResponse, tip string, now time.Time) {
-	if d.head != known.Head || d.tip != tip {
-		*d = doubt{head: known.Head, tip: tip, seen: now}
+func (d *doubt) note(known *api.GetServiceResponse, now time.Time) {
+	if d.head != known.Head {
+		*d = doubt{head: known.Head, seen: now}
 	}
 	d.lasted, d.seen = d.lasted+min(now.Sub(d.seen), maxAnswerWeight), now
 	if ago := known.BranchReadMsAgo; ago != nil { // Another builder may be reading a replica that is up to date.
@@ -44,71 +48,78 @@ func (d *doubt) note(known *api.GetServiceResponse, tip string, now time.Time) {
 
 // A staleTip is the error of a poll whose answer is not believed yet.
 type staleTip struct {
-	head, tip    string
-	undoesRevert bool
+	head, tip string
+	dropsLive bool
 }
 
 func (e staleTip) Error() string {
-	if e.undoesRevert {
-		return fmt.Sprintf("the repository shows %s in place of %s, which may bring back reverted code. A replica may be behind, so the fleet "+
-			"stays as it is. If that was a force push, push a commit on top, as from `git commit --allow-empty`", fleet.Short(e.tip), fleet.Short(e.head))
+	if e.dropsLive {
+		return fmt.Sprintf("the repository shows %s in place of %s, so it lacks live commits. A replica may be behind, so the fleet stays as it is. "+
+			"If that was a force push, roll back, or push `git commit --allow-empty -m 'Drop %[2]s'` on top", fleet.Short(e.tip), fleet.Short(e.head))
 	}
 	return fmt.Sprintf("the repository shows %s in place of %s. A replica may be behind, so that counts as a force push only after %v",
 		fleet.Short(e.tip), fleet.Short(e.head), rewindAfter)
 }
 
-// awaitRewind returns a staleTip if a tip that does not contain the controllers' head may be an earlier one, and is not to be believed yet.
+// awaitRewind returns a staleTip if a tip that the branch may have had earlier is not to be believed yet.
 func (b *builder) awaitRewind(ctx context.Context, w *watcher, m *mirror, known *api.GetServiceResponse, tip string) error {
-	if !slices.Contains(known.Dropped, tip) {
-		if earlier, err := m.mayBeEarlier(ctx, w.source, known.Branch, known.Head, tip); err != nil || !earlier {
+	dropsLive, err := m.dropsLiveCommit(ctx, known, tip)
+	if err != nil {
+		return err
+	}
+	if dropsLive = dropsLive && !known.HeadOfOtherBranch; b.hasLasted(w, known) && !dropsLive {
+		return nil
+	}
+	if !w.doubt.reported {
+		if _, err := call(ctx, b.controllers.ObserveCommits, &api.ObserveCommitsRequest{Service: w.service, After: known.Head, Doubted: true}); err != nil {
 			return err
 		}
+		w.doubt.reported = true
 	}
-	if undoes, err := m.mayUndoLiveRevert(ctx, w.source, known, tip); err != nil {
-		return err
-	} else if undoes {
-		return staleTip{head: known.Head, tip: tip, undoesRevert: true}
-	}
-	if w.doubt.note(known, tip, time.Now()); w.doubt.lasted < cmp.Or(b.rewindAfter, rewindAfter) {
-		return staleTip{head: known.Head, tip: tip}
-	}
-	return nil
+	return staleTip{head: known.Head, tip: tip, dropsLive: dropsLive}
 }
 
-// mayUndoLiveRevert reports whether the branch has been at a tip before, and that may have a commit which a stable release has reverted.
-func (m *mirror) mayUndoLiveRevert(ctx context.Context, src *api.Source, known *api.GetServiceResponse, tip string) (bool, error) {
-	seen := slices.Concat(known.Branch, known.Dropped)
-	if !slices.Contains(seen, tip) {
+// hasLasted takes one more answer that is in doubt, and reports whether such answers have gone on for long enough.
+func (b *builder) hasLasted(w *watcher, known *api.GetServiceResponse) bool {
+	w.doubt.note(known, time.Now())
+	return w.doubt.lasted >= cmp.Or(b.rewindAfter, rewindAfter)
+}
+
+// isNew reports whether a tip that does not contain the controllers' head is one that the branch cannot have had before.
+func (b *builder) isNew(ctx context.Context, w *watcher, m *mirror, known *api.GetServiceResponse, tip string) (bool, error) {
+	if slices.Contains(known.Branch, tip) || slices.Contains(known.Dropped, tip) {
 		return false, nil
 	}
-	stable := []string{known.GetGoal().GetStable().GetCommit()}
-	for _, stage := range known.Stages {
-		stable = append(stable, stage.StableCommit)
+	if m.obtain(ctx, w.source, known.Head) == nil {
+		earlier, err := m.contains(ctx, known.Head, tip)
+		return !earlier, err
 	}
-	for _, live := range slices.Compact(stable) {
-		if !slices.Contains(seen, live) {
-			continue // It was shipped by hand.
-		}
-		if m.obtain(ctx, src, live) != nil {
-			return true, nil // A replica that is behind lacks it, so nothing shows what would be lost.
-		}
-		lost, err := m.log(ctx, live, "^"+tip)
-		if err != nil {
+
+	// The server has pruned the head, or is a replica that never had it. A commit that names the head was made after it.
+	newest, err := m.log(ctx, fmt.Sprint("-", namedWithin), tip)
+	return slices.ContainsFunc(newest, func(c commit) bool { return strings.Contains(c.Subject, fleet.Short(known.Head)) }), err
+}
+
+// dropsLiveCommit reports whether a tip may lack a commit of the branch that is stable in some stage, or rolling out.
+func (m *mirror) dropsLiveCommit(ctx context.Context, known *api.GetServiceResponse, tip string) (bool, error) {
+	seen := slices.Concat(known.Branch, known.Dropped)
+	if !slices.Contains(seen, tip) && !m.has(ctx, known.Head) && len(known.Branch) > 0 {
+		// From their oldest commit on, the controllers know the tips that the branch has had. So this is none of them.
+		if later, err := m.includes(ctx, tip, known.Branch[0]); err != nil || later {
 			return false, err
 		}
-		for _, c := range lost {
-			ids, err := m.reverts(ctx, c)
-			if err != nil {
-				return false, err
-			}
-			for _, reverted := range ids {
-				if !m.has(ctx, reverted) {
-					continue
-				}
-				if back, err := m.contains(ctx, tip, reverted); err != nil || back {
-					return back, err
-				}
-			}
+	}
+	live := []string{known.GetGoal().GetStable().GetCommit(), known.GetGoal().GetCandidate().GetCommit()}
+	for _, stage := range known.Stages {
+		live = append(live, stage.StableCommit)
+	}
+	for _, id := range live {
+		olderOrByHand := slices.Contains(seen, tip) && !slices.Contains(seen, id)
+		if id == "" || olderOrByHand {
+			continue
+		}
+		if kept, err := m.includes(ctx, tip, id); err != nil || !kept {
+			return true, err
 		}
 	}
 	return false, nil

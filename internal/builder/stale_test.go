@@ -74,7 +74,7 @@ func TestAnEarlierTipIsAForcePushOnceItHasLasted(t *testing.T) {
 	}
 }
 
-func TestAnEarlierTipNeverUndoesALiveRevert(t *testing.T) {
+func TestAnEarlierTipNeverDropsALiveCommit(t *testing.T) {
 	w := newRevertWorld(t)
 	warm := w.builder(Config{})
 	believes := func(b *builder, repository string) bool {
@@ -96,9 +96,13 @@ func TestAnEarlierTipNeverUndoesALiveRevert(t *testing.T) {
 	if believes(warm, withBad) || believes(w.builder(Config{}), withBad) {
 		t.Fatal("the branch went back to the reverted commit")
 	}
-	if !believes(warm, beforeBad) {
-		t.Fatal("a force push that takes away both the commit and its revert was not believed")
+	if believes(warm, beforeBad) {
+		t.Fatal("the branch went back behind live commits")
 	}
+	if w.otherBranch = true; !believes(warm, withBad) {
+		t.Fatal("another branch was taken for a replica that is behind")
+	}
+	w.otherBranch = false
 	w.git("reset", "--hard", bad)
 	w.git("commit", "--allow-empty", "-m", "it was meant")
 	w.git("push", "--force", "origin", "main")
@@ -112,19 +116,17 @@ func TestATipLastsOnlyWhileItIsWatchedAndNobodySeesTheHead(t *testing.T) {
 	now := time.Now()
 	for i, step := range []struct {
 		after     time.Duration
-		tip       string
 		readMsAgo *int64
 		want      time.Duration
 	}{
-		{0, "a", nil, 0},
-		{time.Second, "a", nil, time.Second},
-		{time.Hour, "a", nil, time.Second + maxAnswerWeight},
-		{time.Second, "a", new(int64(500)), 500 * time.Millisecond},
-		{time.Second, "a", nil, 1500 * time.Millisecond}, // A new leader has not been told yet.
-		{time.Second, "b", nil, 0},
+		{0, nil, 0},
+		{time.Second, nil, time.Second},
+		{time.Hour, nil, time.Second + maxAnswerWeight},
+		{time.Second, new(int64(500)), 500 * time.Millisecond},
+		{time.Second, nil, 1500 * time.Millisecond}, // A new leader has not been told yet.
 	} {
 		now = now.Add(step.after)
-		if d.note(&api.GetServiceResponse{Head: "head", BranchReadMsAgo: step.readMsAgo}, step.tip, now); d.lasted != step.want {
+		if d.note(&api.GetServiceResponse{Head: "head", BranchReadMsAgo: step.readMsAgo}, now); d.lasted != step.want {
 			t.Errorf("after step %d it has lasted %v, want %v", i, d.lasted, step.want)
 		}
 	}
@@ -137,5 +139,43 @@ func TestAReplicaThatIsBehindGetsNoRevertRefused(t *testing.T) {
 	job := w.job(w.change("b.txt", "bad"))
 	if err := w.builder(Config{}).runRevert(t.Context(), job); err != nil || w.reverts != nil {
 		t.Errorf("the error is %v, and the controllers were told %v", err, w.reverts)
+	}
+}
+
+func TestADroppedTipReturnsOnlyOnceItHasLasted(t *testing.T) {
+	w := newRevertWorld(t)
+	b, watching := w.builder(Config{}), &watcher{}
+	first, rewound := w.report().Id, w.replica()
+	mistake := w.change("b.txt", "mistake")
+	w.pollAt(w.origin, b, watching)
+	if w.pollAt(rewound, b, watching); !w.doubted {
+		t.Error("the controllers were not told of the doubt")
+	}
+	watching.doubt.lasted = rewindAfter
+	w.pollAt(rewound, b, watching)
+
+	if w.pollAt(w.origin, b, watching); w.head() != first {
+		t.Fatal("one answer brought the dropped commit back")
+	}
+	watching.doubt.lasted = rewindAfter
+	if w.pollAt(w.origin, b, watching); w.head() != mistake {
+		t.Error("it could not be pushed again")
+	}
+}
+
+func TestTheDoubtAboutAPrunedHeadEndsOnABusyBranch(t *testing.T) {
+	w := newRevertWorld(t)
+	w.report()
+	w.change("b.txt", "mistake")
+	w.report()
+	w.live = w.head()
+	w.git("commit", "--amend", "-m", "amended")
+	w.git("push", "--force", "origin", "main")
+	b, watching := w.builder(Config{}), &watcher{}
+	w.pollAt(w.replica(), b, watching)
+	watching.doubt.lasted = rewindAfter
+	w.change("b.txt", "next")
+	if err := w.pollAt(w.replica(), b, watching); err != nil || w.head() == w.live {
+		t.Errorf("it was not believed: %v", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -184,7 +185,7 @@ func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
 	if err != nil {
 		return err
 	}
-	found, err := b.findChange(ctx, w, m, known.Head, tip)
+	found, err := b.findChange(ctx, w, m, known, tip)
 	if err == nil {
 		if !found.rewritten {
 			found.held = known.Held
@@ -209,11 +210,15 @@ func (w *watcher) upToDate(at time.Time) {
 }
 
 // findChange returns how the branch has changed from the controllers' head to a tip.
-func (b *builder) findChange(ctx context.Context, w *watcher, m *mirror, head, tip string) (branchChange, error) {
+func (b *builder) findChange(ctx context.Context, w *watcher, m *mirror, known *api.GetServiceResponse, tip string) (branchChange, error) {
+	head := known.Head
 	if tip == head {
 		return branchChange{}, nil
 	}
 	if commits, err := m.since(ctx, head, tip); err != nil || len(commits) > 0 {
+		if err == nil && slices.Contains(known.Dropped, tip) && !known.HeadOfOtherBranch && !b.hasLasted(w, known) {
+			err = staleTip{head: head, tip: tip}
+		}
 		return branchChange{commits: commits}, err
 	}
 	known, err := call(ctx, b.controllers.GetService, &api.GetServiceRequest{Service: w.service, WithBranch: true})
@@ -222,7 +227,11 @@ func (b *builder) findChange(ctx context.Context, w *watcher, m *mirror, head, t
 	} else if known.Head != head {
 		return branchChange{}, errors.New("the controllers' head has moved")
 	}
-	if err := b.awaitRewind(ctx, w, m, known, tip); err != nil {
+	isNew, err := b.isNew(ctx, w, m, known, tip)
+	if err == nil && !isNew {
+		err = b.awaitRewind(ctx, w, m, known, tip)
+	}
+	if err != nil {
 		return branchChange{}, err
 	}
 	found, err := m.rewrite(ctx, w.source, known.Branch, head, tip)

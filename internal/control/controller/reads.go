@@ -94,13 +94,13 @@ func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api
 		for _, c := range slices.DeleteFunc(rolledBack, state.StaysOut) {
 			described.RolledBackCommits = append(described.RolledBackCommits, c.Id)
 		}
-		described.Held = svc.HeldChanges(req.WithBranch)
+		described.Held, described.HeadOfOtherBranch = svc.HeldChanges(req.WithBranch), svc.HeadOfOtherBranch
 		for _, bar := range svc.Bars[max(0, len(svc.Bars)-barsListed):] {
 			described.Barred = append(described.Barred,
 				&api.BarredBuild{Build: bar.Build, Reason: bar.Reason})
 		}
 		for _, c := range svc.Commits {
-			if req.WithBranch && c.Dropped {
+			if c.Dropped {
 				described.Dropped = append(described.Dropped, c.Id)
 			} else if req.WithBranch {
 				described.Branch = append(described.Branch, c.Id)

@@ -277,7 +277,7 @@ func (s *service) decide(svc *state.Service) (d decision) {
 	if ignore := s.silence.decide(svc); ignore != nil && (d.command == nil || d.command.GetSucceed() != nil) {
 		d.command = ignore
 	}
-	if d.command == nil && svc.UnreadSinceMs != 0 {
+	if d.command == nil && unreadBranch(svc).what != "" {
 		d.command = s.train.noteBranchRead(svc)
 	}
 	if d.command == nil {

@@ -157,9 +157,12 @@ func (t *train) cannotStart(svc *state.Service, stage int) wait {
 	return wait{}
 }
 
-// unreadBranch holds every commit back after a thaw, until it is known whether the branch has a newer one with the fix.
+// unreadBranch holds every commit back after a thaw, until it is known whether the branch has a newer one with the fix. It does so too
+// while a force push may have dropped the newest.
 func unreadBranch(svc *state.Service) wait {
-	if svc.UnreadSinceMs == 0 {
+	if svc.HeadDoubtedMs != 0 {
+		return waitf("a builder to find out whether commit %s is still on the branch", fleet.Short(svc.Head))
+	} else if svc.UnreadSinceMs == 0 {
 		return wait{}
 	}
 	return waitf("a builder to read the branch, and see whatever was merged before the thaw")
@@ -167,7 +170,7 @@ func unreadBranch(svc *state.Service) wait {
 
 // noteBranchRead returns the command that ends that wait, or nil.
 func (t *train) noteBranchRead(svc *state.Service) *api.Command {
-	if ago := t.builds.BranchReadMsAgo(t.stamp, svc); ago == nil || t.stamp.FleetMs-*ago < svc.UnreadSinceMs {
+	if ago := t.builds.BranchReadMsAgo(t.stamp, svc); ago == nil || t.stamp.FleetMs-*ago < max(svc.UnreadSinceMs, svc.HeadDoubtedMs) {
 		return nil
 	}
 	return &api.Command{Kind: &api.Command_BranchRead{BranchRead: &api.Done{}}}

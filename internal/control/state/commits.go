@@ -115,8 +115,12 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 			svc.Name(), len(svc.Queue()))
 	case slices.ContainsFunc(seen.Commits, func(c *api.Commit) bool { return improperID(c.Id) }):
 		return reject(Invalid, "a commit has no proper id")
+	case seen.Doubted:
+		svc.HeadDoubtedMs = s.data.Now.FleetMs
+		return nil
 	}
 
+	svc.HeadDoubtedMs, svc.HeadOfOtherBranch = 0, false
 	var needed []*api.Commit
 	if seen.Rewritten {
 		needed = svc.dropAfter(seen.Fork)
@@ -260,9 +264,10 @@ func (svc *Service) worthRebuilding(c *api.Commit) bool {
 // paths, the commits that have been ignored since the last build may matter after all.
 func (s *State) sourceChanged(svc *Service, next *api.Source) {
 	if next == nil {
-		svc.UnreadSinceMs = 0 // There is no branch to read.
+		svc.UnreadSinceMs, svc.HeadDoubtedMs = 0, 0 // There is no branch to read.
 	}
 	if old := svc.Spec.Source; old != nil && !fleet.SameBranch(old, next) {
+		svc.HeadOfOtherBranch = svc.HeadOfOtherBranch || old.Branch != next.GetBranch()
 		if hadFloor := svc.dropWaiting(); hadFloor && next != nil {
 			svc.UnreadSinceMs = s.data.Now.FleetMs // The floor moves to the tip of the new branch.
 		}

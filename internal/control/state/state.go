@@ -341,7 +341,7 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_NameOldRelease:
 		return nil, s.nameOldRelease(svc, kind.NameOldRelease)
 	case *api.Command_BranchRead:
-		svc.UnreadSinceMs = 0
+		svc.UnreadSinceMs, svc.HeadDoubtedMs = 0, 0
 		return nil, nil
 	case *api.Command_LiftBar:
 		return nil, s.liftBarOnOrder(svc, cmd.By, kind.LiftBar)
