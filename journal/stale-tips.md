@@ -53,3 +53,12 @@ somebody has removed, perhaps in a hurry. That was once reported as a bug, and t
 It is a choice between promises, and taking it means replacing those checks.
 
 So a replica that every builder reads, and that is over 30 s behind, still takes back commits that are no reverts, fixes among them. And after a real force push back, such a replica shows the dropped commit as a new one.
+
+## The wider rule, taken
+
+To take hosts back on a guess is a wrong answer. The other side of the choice is only a wait, of which people are told. So an earlier tip now never drops a live commit (K8).
+
+The trap is a builder that cannot get the head, because the server has pruned it. It doubts every tip, so not even a new commit would help. Such a tip gets the 30 s if it contains the oldest known commit and is no known tip.
+For a history that shares nothing with the known one, a new commit must name the head in its subject, as the command in `status` does.
+
+`git-history` and `force-push-with-publish` now require that hosts stay and that `status` says why, and then that a new commit, or a rollback, has the old effect.

@@ -137,7 +137,7 @@ func (p placeholders) check() error {
 }
 
 // checkCopies fails the commit if its output has a copy of a pointer, which was made before the pointer was replaced. A file that
-// may be either that or a twin's copy does not ship, and fails no commit.
+// may be either that or a twin's copy fails it too, with another remedy.
 func (p placeholders) checkCopies(output *artifact.Source) error {
 	unopened, _ := p.opened.untouched() // If that is not known, any may have been opened.
 	pointers, sizes := map[string][]externalFile{}, map[int64]bool{}
@@ -195,9 +195,9 @@ func (e externalFile) failure() error {
 		"if the build does not need it, exclude it in source.paths", e.path, what)
 }
 
-// doubt is no commitError: a sound build gives the same bytes, and nothing may be reverted on a guess.
+// doubt fails the commit, although a sound build may give the same bytes: no further try could tell.
 func (e externalFile) doubt(copied string) error {
-	return fmt.Errorf("%q in the output may be a pointer of Git LFS: change a byte of %q, which has the same text as the unfetched %q, "+
+	return badCommit("%q in the output may be a pointer of Git LFS: change a byte of %q, which has the same text as the unfetched %q, "+
 		"or leave it out of the output", copied, e.twins[0], e.path)
 }
 

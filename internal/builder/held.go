@@ -3,7 +3,6 @@ package builder
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -19,7 +18,7 @@ func (m *mirror) noteRestored(ctx context.Context, held []*api.Change, c commit,
 			had, err = m.hasChange(ctx, before, change)
 		}
 		if err == nil && !has && before != "" && change.Before != "" {
-			has, err = m.restoresFile(ctx, &api.Change{Before: before, Commit: c.Id}, change)
+			has, err = m.restoresPart(ctx, &api.Change{Before: before, Commit: c.Id}, change)
 		}
 		if err != nil {
 			return err
@@ -30,13 +29,32 @@ func (m *mirror) noteRestored(ctx context.Context, held []*api.Change, c commit,
 	return nil
 }
 
-// restoresFile reports whether a change leaves one of its files just as a held change did, as when that has been split.
-func (m *mirror) restoresFile(ctx context.Context, change, held *api.Change) (bool, error) {
+// restoresPart reports whether a change has part of a held one, as when that has been split: it has no other lines, or it leaves a file
+// just as the held one did. A file in which only numbers change does not show that, since any commit may raise a version to the next.
+func (m *mirror) restoresPart(ctx context.Context, change, held *api.Change) (bool, error) {
 	own, err1 := m.changedFiles(ctx, nil, change.Before, change.Commit)
 	theirs, err2 := m.changedFiles(ctx, nil, held.Before, held.Commit)
 	different, err3 := m.changedFiles(ctx, nil, held.Commit, change.Commit)
-	isHeld, differs := setOf(theirs), setOf(different)
-	return slices.ContainsFunc(own, func(file string) bool { return isHeld[file] && !differs[file] }), errors.Join(err1, err2, err3)
+	if err := errors.Join(err1, err2, err3); err != nil {
+		return false, err
+	}
+	isHeld, differs, within := setOf(theirs), setOf(different), 0
+	for _, file := range own {
+		if !isHeld[file] {
+			continue
+		}
+		part, err1 := m.diff(ctx, file, change.Before, change.Commit)
+		whole, err2 := m.diff(ctx, file, held.Before, held.Commit)
+		switch err := errors.Join(err1, err2); {
+		case err != nil:
+			return false, err
+		case !differs[file] && !part.changesOnlyNumbers():
+			return true, nil
+		case !differs[file] || part.isPartOf(whole):
+			within++
+		}
+	}
+	return within > 0 && within == len(own), nil
 }
 
 // hasChange reports whether a commit descends from a change, or has files to which the change would add nothing.

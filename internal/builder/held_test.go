@@ -1,9 +1,11 @@
 package builder
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
 func (w *world) mirror(b *builder) *mirror {
@@ -77,5 +79,73 @@ func TestPartOfAHeldChangeIsRecognised(t *testing.T) {
 	}
 	if err := m.noteRestored(t.Context(), []*api.Change{held}, c, before); err != nil || len(c.Restores) != 1 {
 		t.Errorf("it restores %v (%v)", c.Restores, err)
+	}
+}
+
+func TestASplitWithinAFileIsRecognisedButNotTheSameVersionNumber(t *testing.T) {
+	w := newRevertWorld(t)
+	before := w.change("version", "v = 1.9\n")
+	w.change("version", "v = 1.10\n")
+	held := &api.Change{Before: before, Commit: w.change("c.txt", "risky\nnotes\n")}
+	m := w.mirror(w.builder(Config{}))
+	restores := func(id string) bool {
+		c := commit{Commit: &api.Commit{Id: id}}
+		if err := errors.Join(m.obtain(t.Context(), w.service.Source, id), m.noteRestored(t.Context(), []*api.Change{held}, c, before)); err != nil {
+			t.Fatal(err)
+		}
+		w.git("reset", "--hard", before)
+		w.git("push", "--force", "origin", "HEAD:main")
+		return len(c.Restores) > 0
+	}
+	if !restores(held.Commit) || !restores(w.change("c.txt", "risky\n")) {
+		t.Error("its lines were not recognised")
+	}
+	if w.change("version", "v = 1.10\n"); restores(w.change("d.txt", "fix\n")) {
+		t.Error("a fix with its version number was taken for it")
+	}
+}
+
+func TestAConflictOutsideThePathsMakesNoNeed(t *testing.T) {
+	w := newRevertWorld(t)
+	w.service.Source.Paths = []string{"*.txt"}
+	before := w.change("NEWS", "first\n")
+	w.change("NEWS", "risky\nfirst\n")
+	held := &api.Change{Before: before, Commit: w.change("b.txt", "risky")}
+	later := w.change("NEWS", "other\nrisky\nfirst\n")
+	m := w.mirror(w.builder(Config{}))
+	tree, err := m.without(t.Context(), w.service.Source, later, []*api.Change{held})
+	if lacks, _ := m.changedFiles(t.Context(), nil, later, tree); err != nil || len(lacks) != 1 || lacks[0] != "b.txt" {
+		t.Errorf("the tree lacks %v (%v)", lacks, err)
+	}
+}
+
+func TestEveryCommitNeedsTheRoot(t *testing.T) {
+	w := newRevertWorld(t)
+	later, root := w.change("b.txt", "later"), w.git("rev-list", "--max-parents=0", "HEAD")
+	_, err := w.mirror(w.builder(Config{})).without(t.Context(), w.service.Source, later, []*api.Change{{Commit: root}})
+	if _, conflicts := errors.AsType[conflictsWith](err); !conflicts {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+func TestPathsThatCoverNoFileIgnoreNoCommit(t *testing.T) {
+	w := newRevertWorld(t)
+	w.change("b.txt", "first")
+	w.report()
+	for path, want := range map[string]bool{"b.txt": true, "misspelt": false} {
+		w.service.Source.Paths = []string{path}
+		if w.change("c.txt", path); w.report().Ignored != want {
+			t.Errorf("under %s it is ignored: %t", path, !want)
+		}
+	}
+}
+
+func TestAnOutputThatLinksToAFileKeepsItsName(t *testing.T) {
+	c := checkout{dir: t.TempDir(), account: self()}
+	if err := c.account.run(t.Context(), c.dir, nil, nil, "sh", "-c", "echo x >server-1.2; ln -s server-1.2 server"); err != nil {
+		t.Fatal(err)
+	}
+	if built, err := c.cut("server", func(*artifact.Source) error { return nil }); err != nil || built.Manifest.Files[0].Path != "server" {
+		t.Errorf("the build is %v (%v)", built, err)
 	}
 }

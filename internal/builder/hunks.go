@@ -87,6 +87,25 @@ func gains(diffs ...diff) map[string]int {
 	return gained
 }
 
+// isPartOf reports whether a diff adds or removes lines, and only such as another does.
+func (d diff) isPartOf(whole diff) bool {
+	all, some := gains(whole), false
+	for line, n := range gains(d) {
+		if n != 0 && n*all[line] <= 0 {
+			return false
+		}
+		some = some || n != 0
+	}
+	return some
+}
+
+var numbers = regexp.MustCompile(`\d[\d.]*`)
+
+func (d diff) changesOnlyNumbers() bool {
+	words := func(lines []string) string { return numbers.ReplaceAllString(strings.Join(lines, ""), "") }
+	return len(d) > 0 && !slices.ContainsFunc(d, func(h hunk) bool { return words(h.added) != words(h.removed) })
+}
+
 // leavesPart takes a change to a file, the edits that have followed it, and a revert. It reports whether the revert has passed over
 // a hunk of the change, has kept a line that the change added, or has not brought back one that it removed. A line that has been
 // edited since cannot come back as it was, so it is enough that the revert has changed it too.

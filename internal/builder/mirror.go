@@ -37,7 +37,7 @@ const (
 	maxTextBytes = 200 // the limit for a commit's subject or author
 	// Of the commits that one merge brings in, the ids of the newest maxMerged are reported, and the subjects and authors of
 	// the newest maxMergedInFull.
-	maxMerged, maxMergedInFull = 250, 50
+	maxMerged, maxMergedInFull = fleet.MaxMerged, 50
 
 	tipRef = "refs/heads/tip"
 	// submoduleMode is the mode of a submodule in git's trees.

@@ -190,12 +190,19 @@ func (m *mirror) without(ctx context.Context, src *api.Source, commit string, ch
 	for _, change := range slices.Backward(changes) {
 		if change.Before == "" { // The controllers know no earlier commit.
 			change = &api.Change{Commit: change.Commit, Before: change.Commit + "^"}
+			if m.has(ctx, change.Commit) && !m.has(ctx, change.Before) { // Nothing can do without the repository's first commit.
+				conflicts = append(conflicts, change.Commit)
+				continue
+			}
 		}
 		list = "  " + change.Commit + "\n" + list
 		contained, err := m.contains(ctx, commit, change.Commit)
 		undone := tree
 		if contained {
 			undone, err = m.undo(ctx, tree, commit, change, gone...)
+			if errors.Is(err, errConflict) && len(src.Paths) > 0 {
+				undone, err = m.undoWithin(ctx, src.Paths, tree, commit, change, gone)
+			}
 			gone = append(gone, change)
 		}
 		switch {
@@ -219,6 +226,35 @@ func (m *mirror) without(ctx context.Context, src *api.Source, commit string, ch
 	account := m.account().with(fleetwaveAsAuthor...).with("GIT_AUTHOR_DATE="+date, "GIT_COMMITTER_DATE="+date)
 	return account.git(ctx, m.dir, "commit-tree", "-p", commit, "-m", message, tree+"^{tree}")
 }
+
+// undoWithin is undo, but leaves alone the files outside some paths that have been edited since.
+func (m *mirror) undoWithin(ctx context.Context, paths []string, tree, id string, change *api.Change, gone []*api.Change) (string, error) {
+	all, err1 := m.changedFiles(ctx, nil, change.Before, change.Commit)
+	own, err2 := m.changedFiles(ctx, paths, change.Before, change.Commit)
+	later, err3 := m.changedFiles(ctx, nil, change.Commit, tree)
+	isOwn, edited := setOf(own), setOf(later)
+	foreign := slices.DeleteFunc(all, func(file string) bool { return isOwn[file] || !edited[file] })
+	if err := errors.Join(err1, err2, err3); err != nil {
+		return "", err
+	} else if len(foreign) == 0 || len(foreign) > maxForeignFiles {
+		return "", errConflict
+	}
+	// The change is given a parent that has its edits to those files already.
+	const script = `export GIT_INDEX_FILE="$GIT_DIR/index.$$"; trap 'rm -f "$GIT_INDEX_FILE"' EXIT; to=$1; shift; git read-tree "$0" &&
+		git --literal-pathspecs diff-tree -p --binary "$0" "$to" -- "$@" | git apply --cached --whitespace=nowarn && git write-tree`
+	var out, stderr strings.Builder
+	if err := m.account().run(ctx, m.dir, &out, &stderr, append([]string{"sh", "-c", script, change.Before, change.Commit}, foreign...)...); err != nil {
+		return "", gitError{"apply", err, stderr.String()}
+	}
+	before, err := m.commitTree(ctx, strings.TrimSpace(out.String()), change.Before, "-m", "before")
+	if err != nil {
+		return "", err
+	}
+	return m.undo(ctx, tree, id, &api.Change{Commit: change.Commit, Before: before}, gone...)
+}
+
+// maxForeignFiles keeps a command line short.
+const maxForeignFiles = 1000
 
 // lessRevertedParts returns a commit like a merge, but without those of its commits that have been reverted by the time of a later one.
 // To undo those a second time would take them from whoever has landed them again. Reverts among the changes that are gone do not count.

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// These bound one call, and so one entry of the controllers' log, which may have 1 MiB. One commit is never above 100 kB.
+	// These bound one call, and so one entry of the controllers' log, which may have 1 MiB. One commit is never above 450 kB.
 	maxBatch, maxBatchBytes = 100, 512 << 10
 	// maxReverts is how many of the commits that one commit reverts the controllers keep.
 	maxReverts = 500
@@ -48,6 +48,7 @@ type watcher struct {
 	polling  atomic.Pointer[time.Time] // when the running poll began
 	frozen   atomic.Bool               // whether the service was frozen when it was last listed
 	doubt    doubt                     // only polls use it
+	covered  string                    // a file that source.paths was last found to cover; only polls use it
 	askedFor sync.Map                  // the ids of the dropped commits that the repository has been asked for
 	nudged   chan struct{}
 	stop     context.CancelFunc
@@ -268,7 +269,11 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 			if err != nil {
 				return err
 			}
-			c.Ignored = len(changed) == 0
+			if len(changed) == 0 { // Paths that cover nothing are misspelt, or the files have moved.
+				if c.Ignored, err = w.coversAnyFile(ctx, m, c.Id); err != nil {
+					return err
+				}
+			}
 		}
 		if len(w.source.InOrder) > 0 && before != "" {
 			changed, err := m.changedFiles(ctx, w.source.InOrder, before, c.Id)
@@ -296,4 +301,22 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 		req = &api.ObserveCommitsRequest{Service: service, After: before}
 	}
 	return nil
+}
+
+// coversAnyFile reports whether a commit has a file under source.paths.
+func (w *watcher) coversAnyFile(ctx context.Context, m *mirror, id string) (bool, error) {
+	if w.covered != "" {
+		if there, err := m.ask(ctx, "rev-parse", "--quiet", "--verify", id+":"+w.covered); there || err != nil {
+			return there, err
+		}
+	}
+	empty, err := m.git(ctx, "hash-object", "-t", "tree", "/dev/null")
+	if err != nil {
+		return false, err
+	}
+	files, err := m.changedFiles(ctx, w.source.Paths, empty, id)
+	if len(files) > 0 {
+		w.covered = strings.Clone(files[0])
+	}
+	return len(files) > 0, err
 }

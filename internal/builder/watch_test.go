@@ -219,8 +219,8 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 		{"mkdir -p .git/lfs/objects; cp model.bin out; rm model.bin", "", pointer},
 		{"mkdir out; git show HEAD:model.bin > out/model.bin", "", pointer},
 		// The first of these is at fault and the second is sound, and nothing tells them apart.
-		{"mkdir out; cp model.bin out/fixture.txt; echo fetched > model.bin", "", `let go: "fixture.txt" in the output may be a pointer`},
-		{"mkdir out; cp -r testdata out; echo fetched > model.bin", "", `let go: "testdata/model.bin" in the output may be a pointer`},
+		{"mkdir out; cp model.bin out/fixture.txt; echo fetched > model.bin", "", `blamed: "fixture.txt" in the output may be a pointer`},
+		{"mkdir out; cp -r testdata out; echo fetched > model.bin", "", `blamed: "testdata/model.bin" in the output may be a pointer`},
 		// A build that does not need them is sound.
 		{"cp fixture.txt out", "", "built"},
 		{"mkdir out; cp -r testdata out", "", "built"},
@@ -313,6 +313,7 @@ func TestACommitOutsideThePathsIsIgnoredIfItCopiesBothAProposalsTitleAndAReverts
 func TestOnlyCommitsOutsideThePathsAreIgnored(t *testing.T) {
 	w := newRevertWorld(t)
 	w.service.Source.Paths = []string{"**.{py,html}", "lib/src", "!old*", "older.py"}
+	w.change("index.html", "covered")
 	w.report()
 	os.Mkdir(filepath.Join(w.repo, "app"), 0o755)
 	for file, want := range map[string]bool{"app/a.py": false, "app/a.js": true, "old.py": true, "older.py": false} {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -174,6 +175,11 @@ func (c checkout) cut(output string, check func(*artifact.Source) error) (*artif
 	if inside, err := filepath.Rel(root, path); err != nil || !filepath.IsLocal(inside) {
 		return nil, badCommit("the output %s is a link that leads out of the checkout: have the build command copy it", output)
 	}
+	if info, err := os.Stat(path); err == nil && !info.IsDir() && filepath.Base(path) != filepath.Base(output) {
+		if path, err = replaceLink(root, output, path); err != nil {
+			return nil, badCommit("the output %s is a link that cannot be followed: have the build command copy the file (%v)", output, err)
+		}
+	}
 	source, err := artifact.CutInside(root, path)
 	if err == nil {
 		if err := check(source); err != nil {
@@ -188,4 +194,20 @@ func (c checkout) cut(output string, check func(*artifact.Source) error) (*artif
 		return nil, badCommit("the output %s cannot be shipped: %v", output, err)
 	}
 	return source, err
+}
+
+// replaceLink puts a file in the place of a symlink to it, so that it ships under the link's name. It returns the file's new path.
+func replaceLink(root, link, target string) (string, error) {
+	dir, err := filepath.EvalSymlinks(filepath.Dir(filepath.Join(root, link)))
+	if err != nil {
+		return "", err
+	}
+	inside, err := os.OpenRoot(root)
+	if err != nil {
+		return "", err
+	}
+	defer inside.Close()
+	path := filepath.Join(dir, filepath.Base(link))
+	name := "." + strings.TrimPrefix(path, root)
+	return path, errors.Join(inside.Remove(name), inside.Link("."+strings.TrimPrefix(target, root), name))
 }

@@ -100,3 +100,6 @@ func DecodeHosts(data []byte) (set *roaring.Bitmap, err error) {
 
 // MaxPossibleFixes is how many of the commits that touch or name a culprit are tried before it is reverted.
 const MaxPossibleFixes = 4
+
+// MaxMerged is how many of the commits that one merge brings in are known by id. A list of that length may have been cut.
+const MaxMerged = 5000

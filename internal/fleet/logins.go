@@ -23,7 +23,8 @@ func hideLogin(address string) string { return loginInURL.ReplaceAllString(addre
 // HasLogin reports whether an address has a user or a password.
 func HasLogin(address string) bool { return hideLogin(address) != address }
 
-// SameBranch reports whether two sources follow one branch, whatever their logins and however their addresses end.
+// SameBranch reports whether two sources follow one branch, whatever their logins and however their addresses end, and even
+// if one goes over SSH.
 func SameBranch(a, b *api.Source) bool {
 	repository := func(src *api.Source) string {
 		address := strings.TrimRight(loginInURL.ReplaceAllString(src.GetRepository(), "$1"), "/")
@@ -32,8 +33,19 @@ func SameBranch(a, b *api.Source) bool {
 		}
 		return address
 	}
-	return repository(a) == repository(b) && a.GetBranch() == b.GetBranch()
+	x, y := repository(a), repository(b)
+	if overSSH.MatchString(x) || overSSH.MatchString(y) {
+		x, y = beforePath.ReplaceAllString(x, "$1:"), beforePath.ReplaceAllString(y, "$1:")
+	}
+	return x == y && a.GetBranch() == b.GetBranch()
 }
+
+var (
+	// overSSH matches ssh://host/path and host:path.
+	overSSH = regexp.MustCompile(`^(ssh://|[^/:]+:/?[^/])`)
+	// beforePath matches an address up to its path, and captures the host.
+	beforePath = regexp.MustCompile(`^(?:\w+://)?(?:[^/@]+@)?([^/:]+)(?::\d+/|:/?|/)`)
+)
 
 // HostOfWebhook hides all of a webhook's address but its host. Most receivers take the path or the query as their password.
 // A short checksum takes their place, so that a change shows. An address that has been hidden already stays as it is.

@@ -83,8 +83,23 @@ func (e pathEntry) matches(file string, isFolder bool) bool {
 	return e.literal == "."
 }
 
-// reachesInto reports whether the entry names a folder, and goes on to something in it.
-func (e pathEntry) reachesInto(folder string) bool { return strings.HasPrefix(e.literal, folder+"/") }
+// reachesInto reports whether the entry may match something in a folder: some beginning of its pattern matches that folder.
+func (e pathEntry) reachesInto(folder string) bool {
+	open := 0
+	for i, char := range e.glob {
+		switch char {
+		case '{':
+			open++
+		case '}':
+			open = max(0, open-1)
+		case '/':
+			if matched, _ := doublestar.Match(e.glob[:i]+strings.Repeat("}", open), folder); matched {
+				return true
+			}
+		}
+	}
+	return strings.HasPrefix(e.literal, folder+"/")
+}
 
 func checkPaths(key string, entries []string) error {
 	var problems []error

@@ -54,3 +54,14 @@ func TestPathsThatWouldMatchNothingAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAPatternMayReachIntoASubmodule(t *testing.T) {
+	for pattern, want := range map[string]bool{
+		"**/*.py": true, "**.py": true, "vendor/*/src": true, "vendor/**/*.py": true, "{vendor,app}/lib/x": true, "{vendor/lib/x,app}": true,
+		"*.py": false, "app/**": false, "vendor/*.py": false, "app/{a/b,c}": false, "{app/a,lib/b}": false,
+	} {
+		if ParsePaths([]string{pattern}).CoversSubmodule("vendor/lib") != want {
+			t.Errorf("%s reaches into it: %t", pattern, !want)
+		}
+	}
+}

@@ -21,3 +21,11 @@ None.
 ## Test
 
 `TestNothingShipsFromABranchThatTheServiceHasLeft` in internal/control/state. It covers that function.
+
+## A further form: sSH beside HTTPS
+
+`where --wait` missed the second service. The addresses differed.
+
+If either goes over SSH, only host and path are compared.
+
+Cost: None. Test: `TestARepositoryIsTheSameOverSSH`.

@@ -21,3 +21,11 @@ None.
 ## Test
 
 `TestTheFirstKnownCommitCanBeLeftOut` in internal/builder.
+
+## A further form: the repository's first commit
+
+Builders failed for ever. It has no parent to go back to.
+
+That counts as a conflict, so later commits are shown as needing it.
+
+Cost: None. Test: `TestEveryCommitNeedsTheRoot`.

@@ -21,3 +21,11 @@ Without `source.hold` the train waits for that decision.
 ## Test
 
 `TestTheDependantOfARevertedCommitWaitsToBeFreed` in internal/control/state.
+
+## A further form: the need is inside a merge
+
+The dependant shipped alone. Such a commit has no record on which to note its revert.
+
+The judge also looks at what the reverts on the branch name.
+
+Cost: None. Test: `TestADependantWaitsIfItsNeedIsRevertedInsideAMerge`.

@@ -21,3 +21,11 @@ Three more git commands for each new commit while a held one is off the branch.
 ## Test
 
 `TestPartOfAHeldChangeIsRecognised` in internal/builder.
+
+## A further form: a split within one file
+
+The first half shipped. Only whole files were compared.
+
+A commit inherits the hold if all of its lines are among those of the held change.
+
+Cost: Two diffs for each shared file. Test: `TestASplitWithinAFileIsRecognisedButNotTheSameVersionNumber`.

@@ -13,6 +13,8 @@ type Branch struct {
 	Commits []*api.Commit
 	// Of all that are remembered and on the branch, Reverted are those with a revert, and IgnoredDependants the ignored ones with a Depends-On.
 	Reverted, IgnoredDependants []*api.Commit
+	// Reverts are those that revert anything.
+	Reverts []*api.Commit
 	// ShippedSeq is the position of the stable release, and Floor is the oldest position that may ship after a rollback.
 	ShippedSeq, Floor uint64
 	// ThawedSeq is the newest commit at the last thaw. Nothing was tried while the service was frozen.

@@ -85,6 +85,15 @@ func (b *Branch) revertedNeeds(c *api.Commit) (needed []string) {
 			needed = append(needed, other.Id)
 		}
 	}
+	declared := b.declared(c)
+	for _, revert := range b.Reverts {
+		for _, id := range revert.Reverts { // One that came inside a merge has no record of its own.
+			isNeeded := b.Find(id) == nil && names(declared, &api.Commit{Id: id}) && !slices.Contains(c.FreedFrom, id)
+			if isNeeded && revert != c && !b.staysReverted(revert) {
+				needed = append(needed, id)
+			}
+		}
+	}
 	return needed
 }
 

@@ -140,6 +140,9 @@ func (w *walk) leftBehind(c *api.Commit) {
 		e.returnsAt = max(w.tip, min(c.Trial.GetReturnsAt(), w.lastReturn))
 	}
 	w.leaveOut(e, reason, needed)
+	if c.HoldOrder != nil && !w.MayHold {
+		e.Hold.Guard = api.Hold_GUARD_POLICY
+	}
 }
 
 // step finds the tree of a commit that no later one has overtaken, and puts the commit in the line or leaves it out.

@@ -29,6 +29,9 @@ func (w *walk) planRound(e *Entry) {
 	if e.Fixed && (e.Named || t.GetLast().GetNumber() >= roundsOnceFixed || t.GetLast().GetOutcome() == api.Round_OUTCOME_VOID) {
 		return
 	}
+	if w.awaitsCanaries(e) {
+		return
+	}
 	control := w.controlFor(e)
 	if control == nil && w.mayBuildBesideParent(e) {
 		e.Next = &Wanted{Round: w.roundOn(e.Parent, e, e)}
@@ -73,6 +76,11 @@ func (w *walk) planRound(e *Entry) {
 	}
 }
 
+// awaitsCanaries reports whether a commit is held for failing on hosts, and none can try it. That it builds says nothing about that.
+func (w *walk) awaitsCanaries(e *Entry) bool {
+	return e.Out && e.Trial.GetHeld() != nil && e.Trial.OnHosts && !w.HasCanaries
+}
+
 // wholeRound returns a round that tries the branch as it is, or nil if none is called for. Faults and fixes can be so entangled that
 // nothing passes with only some of them. So the oldest that is left out has such a round when the branch has gone quiet, when leaving
 // commits out has not helped, and before it is reverted while others are held too.
@@ -84,7 +92,7 @@ func (w *walk) wholeRound(e *Entry, usual *api.Round) *api.Round {
 	tree, tip := &api.Tree{}, e
 	for _, other := range w.line {
 		isLacked := func(id string) bool { return slices.Contains(tree.Without, id) }
-		if other.Out && (other.HoldOrder != nil || len(other.RevertedNeeds) > 0 || slices.ContainsFunc(other.Hold.Needs, isLacked)) {
+		if other.Out && (other.HoldOrder != nil || w.awaitsCanaries(other) || len(other.RevertedNeeds) > 0 || slices.ContainsFunc(other.Hold.Needs, isLacked)) {
 			tree.Without = append(tree.Without, other.Id)
 		} else if !other.Stopped {
 			tip = other

@@ -129,7 +129,9 @@ func (b *bake) failedComparison() string {
 func (b *bake) pendingComparison(bakeEnded time.Duration, passIfMissing func(*api.Comparison) bool) string {
 	for i, spec := range b.policy.Comparisons {
 		c := b.comparisons[i]
-		noData := c.finding.Result == Missing && !c.finding.Unusable
+		// A query that fails may hide bad data. Canaries leave that to the waves.
+		failedInWave := c.finding.Unanswered && c.answered.Wave > 0
+		noData := c.finding.Result == Missing && !c.finding.Unusable && !failedInWave
 		passed := c.finding.Result == Good || (noData && passIfMissing(spec) && c.badInARow == 0)
 		if c.answered == nil || c.answered.asked < bakeEnded || !passed {
 			return spec.Name + " (" + cmp.Or(c.finding.Saw, "no finding yet") + ")"

@@ -132,7 +132,7 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 	for _, c := range seen.Commits {
 		seq++
 		svc.Commits = append(svc.Commits, &api.Commit{
-			Id: c.Id, Seq: seq, Seen: s.data.Now, Merged: c.Merged[:min(len(c.Merged), maxMergedCommits)],
+			Id: c.Id, Seq: seq, Seen: s.data.Now, Merged: slices.Clip(c.Merged[:min(len(c.Merged), fleet.MaxMerged)]),
 			Subject: fleet.Line(c.Subject, maxSubjectBytes), Author: fleet.Line(c.Author, maxSubjectBytes),
 			Ignored: c.Ignored, Reverts: c.Reverts[:min(len(c.Reverts), maxMergedCommits)], InOrder: c.InOrder,
 			DependsOn: svc.withRebased(needsOf(c)),
@@ -149,6 +149,7 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 			svc.Commit(seq).HoldOrder, svc.Commit(seq).MayHaveLiveChange = order, svc.Head == ""
 		}
 		svc.Head, svc.seqOf[c.Id] = c.Id, seq
+		svc.completeCutMerge(svc.Commit(seq))
 		svc.recogniseProposals(svc.Commit(seq))
 		s.noteReverts(svc, svc.Commit(seq))
 	}
@@ -156,6 +157,23 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 		s.raiseFloorOverRewrite(svc, needed, svc.Commits[len(svc.Commits)-len(seen.Commits):], seen.Partial)
 	}
 	return nil
+}
+
+// completeCutMerge takes the unknown commits that a new one needs or reverts for parts of the last merge whose list was cut, if any was.
+func (svc *Service) completeCutMerge(c *api.Commit) {
+	named := slices.Concat(c.DependsOn, c.Reverts)
+	for seq := c.Seq - 1; len(named) > 0 && svc.Commit(seq) != nil; seq-- {
+		merge := svc.Commit(seq)
+		if merge.Dropped || len(merge.Merged) < fleet.MaxMerged {
+			continue
+		}
+		for _, id := range named {
+			if known, _ := svc.FindCommit(id); known == nil && !improperID(id) {
+				merge.Merged = append(merge.Merged, id)
+			}
+		}
+		return
+	}
 }
 
 // needsOf returns what a reported commit's trailers name, apart from the commits that it has merged itself.
@@ -280,11 +298,15 @@ func (s *State) sourceChanged(svc *Service, next *api.Source) {
 			svc.startAfresh(e.Commit)
 		}
 	}
+	shipped := svc.ShippedSeq
 	for _, c := range slices.Backward(svc.Commits) {
-		if slices.Equal(svc.Spec.Source.GetPaths(), next.GetPaths()) || !c.Ignored && !c.Dropped {
+		if slices.Equal(svc.Spec.Source.GetPaths(), next.GetPaths()) {
+			break
+		} else if c.Ignored || c.Dropped {
+			c.Ignored, svc.ShippedSeq = false, min(svc.ShippedSeq, c.Seq-1)
+		} else if c.Seq <= shipped || svc.branch.Live(c) {
 			break
 		}
-		c.Ignored, svc.ShippedSeq = false, min(svc.ShippedSeq, c.Seq-1)
 	}
 }
 

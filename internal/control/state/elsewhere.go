@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -50,6 +51,16 @@ func (svc *Service) publishedFor(c *api.Commit) string {
 	return svc.attemptsAt(c, nil, 0).Settled.GetBuild()
 }
 
+// followsUnpublished reports whether the last commit that counts before an ignored one is waiting for a build.
+func (svc *Service) followsUnpublished(ignored *api.Commit) bool {
+	for _, e := range slices.Backward(svc.line) {
+		if e.Seq < ignored.Seq {
+			return e.Waits && svc.publishedFor(e.Commit) == ""
+		}
+	}
+	return false
+}
+
 // publishedForDropped returns, by id, what CI has reported of the commits that a force push has dropped. If one comes back, CI will not
 // run for it again. A build that is no longer kept is left out, so that the commit is shown as waiting for one.
 func (svc *Service) publishedForDropped() map[string][]*api.BuildResult {
@@ -77,6 +88,9 @@ func (s *State) publish(svc *Service, by string, req *api.PublishRequest) error 
 		return reject(NotFound, "build %s is not registered", fleet.Short(req.Build))
 	case req.Build != "" && req.Build == svc.publishedFor(c):
 		return nil
+	}
+	if c.Ignored && req.Build != "" && svc.followsUnpublished(c) {
+		c.Ignored = false // CI may build only the tip of each push.
 	}
 	c.Results = []*api.BuildResult{{
 		Builder: by, Ended: s.data.Now, TookMs: s.data.Now.FleetMs - c.Seen.FleetMs, Build: req.Build, Failure: fleet.Clip(req.Failure, maxFailureBytes),

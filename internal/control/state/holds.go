@@ -41,7 +41,32 @@ func (svc *Service) thawedFor(e *judge.Entry) *api.Rollout {
 	return nil
 }
 
+// wentBackFrom reports whether a commit has shipped, and operators have since taken every stage back to a build from before it. One that
+// may be the fix for a rollback does not count.
+func (svc *Service) wentBackFrom(c *api.Commit) bool {
+	if c.GetShippedIn() == "" || c.Dropped || c.RevertedBy != "" || c.Seq <= svc.FloorSeq || svc.Running() != nil {
+		return false
+	}
+	mayHave := func(release *api.Release) bool {
+		tip := svc.ContentsOf(release).tip
+		return release != nil && (tip == nil || tip.Dropped || tip.Seq >= c.Seq)
+	}
+	for i, stage := range svc.Stages {
+		if mayHave(svc.StableIn(i)) || slices.ContainsFunc(stage.Waiting, func(w *api.WaitingRelease) bool { return mayHave(w.Release) }) {
+			return false
+		}
+	}
+	return !mayHave(svc.Stable())
+}
+
 func (s *State) holdCommit(svc *Service, by string, order *api.CommitOrder) error {
+	if c, _ := svc.FindCommit(order.Commit); order.Reason != "" && svc.wentBackFrom(c) {
+		svc.ShippedSeq = c.Seq - 1
+		for _, later := range svc.Queue() {
+			later.ShippedIn, later.Shipped = "", nil
+		}
+		svc.deriveLine()
+	}
 	e, err := svc.waitingEntry(order.Commit)
 	switch {
 	case err != nil:

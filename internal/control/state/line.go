@@ -60,6 +60,9 @@ func (svc *Service) describeBranch() *judge.Branch {
 		if !c.Dropped && c.RevertedBy != "" {
 			b.Reverted = append(b.Reverted, c)
 		}
+		if !c.Dropped && len(c.Reverts) > 0 {
+			b.Reverts = append(b.Reverts, c)
+		}
 		if !c.Dropped && c.Ignored && len(c.DependsOn) > 0 {
 			b.IgnoredDependants = append(b.IgnoredDependants, c)
 		}

@@ -252,9 +252,6 @@ func (svc *Service) forgetDroppedReverts() {
 			if c.ShippedIn == "" && !c.Dropped && !fleet.HoldsCommits(svc.Spec.Source) {
 				svc.ShippedSeq = min(svc.ShippedSeq, c.Seq-1)
 			}
-			if c.RevertedWith != "" && c.RevertedWith != c.Id {
-				c.Hold = &api.Hold{Reason: api.Hold_REASON_NEEDS, Needs: []string{c.RevertedWith}}
-			}
 			c.RevertedBy, c.RevertedWith, c.Revert = "", "", nil
 		}
 		if c.Seq > svc.ShippedSeq && !c.Dropped {

@@ -153,7 +153,7 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 		return nil, nil, err
 	case c.HoldOrder != nil:
 		return nil, nil, reject(Conflict, "%[2]s holds commit %[1]s: run `fleetwave free %[1]s` first", fleet.Short(c.Id), c.HoldOrder.By)
-	case c.RevertedWith != "" || len(c.Without) > 0 && (!svc.MayPrefetch(c) || svc.line.Entry(c).Provisional):
+	case c.RevertedWith != "" || len(c.Without) > 0 && c.ShippedIn == "" && (!svc.MayPrefetch(c) || svc.line.Entry(c).Provisional):
 		return nil, nil, reject(Conflict, "commit %s contains a suspect or a culprit: ship its revert, or a later commit",
 			fleet.Short(c.Id))
 	case len(c.FailedOn) > 0:
