@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -62,8 +63,14 @@ func (a *app) publishCommand() *cobra.Command {
 func (a *app) publishCommit(ctx context.Context, request *api.PublishRequest, args []string, program *programFlags) error {
 	view := a.newProgress()
 	defer view.close()
-	if stage, err := a.awaitSeen(ctx, request, view); err != nil || stage == "ignored" {
+	if found, err := a.awaitSeen(ctx, request, view); err != nil {
 		return err
+	} else if found.GetStage() == "ignored" {
+		if needed, err := a.followsUnpublished(ctx, request.Service, found.Commit.Seq); err != nil {
+			return refusedError(err)
+		} else if !needed {
+			return nil
+		}
 	}
 	var publication *publish.Publication
 	if request.Failure == "" {
@@ -89,9 +96,29 @@ func (a *app) publishCommit(ctx context.Context, request *api.PublishRequest, ar
 	return nil
 }
 
-// awaitSeen returns the stage of a commit once the fleet knows of it, since CI may be quicker than the builders. It gives up when
+// followsUnpublished reports whether the last commit that counts before an ignored one is waiting for a build. CI may build only the
+// tip of each push, and that build must then carry it.
+func (a *app) followsUnpublished(ctx context.Context, service string, seq uint64) (bool, error) {
+	const page = 100
+	for ; seq > 0; seq -= min(seq, page) {
+		listed, err := a.client.ListCommits(ctx, &api.ListCommitsRequest{Service: service, AfterSeq: seq - min(seq, page), Limit: page})
+		if err != nil {
+			return false, err
+		} else if len(listed.Commits) == 0 || listed.Commits[0].Seq > seq {
+			break
+		}
+		for _, c := range slices.Backward(listed.Commits) {
+			if c.Seq <= seq && !c.Ignored && !c.Dropped {
+				return c.ShippedIn == "" && c.Build == "", nil
+			}
+		}
+	}
+	return false, nil
+}
+
+// awaitSeen returns where a commit is once the fleet knows of it, since CI may be quicker than the builders. It gives up when
 // a builder has read the branch afresh without finding the commit.
-func (a *app) awaitSeen(ctx context.Context, request *api.PublishRequest, view *progress) (stage string, err error) {
+func (a *app) awaitSeen(ctx context.Context, request *api.PublishRequest, view *progress) (*api.GetCommitResponse, error) {
 	for began, said := time.Now(), false; ; {
 		waited := time.Since(began)
 		service, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: request.Service})
@@ -102,18 +129,18 @@ func (a *app) awaitSeen(ctx context.Context, request *api.PublishRequest, view *
 		unknown := service != nil && connect.CodeOf(err) == connect.CodeNotFound
 		switch {
 		case err == nil:
-			return found.GetStage(), nil
+			return found, nil
 		case unknown && service.BranchReadMsAgo != nil && fleet.Millis(*service.BranchReadMsAgo)+branchLag < waited:
-			return "", refusedError(fmt.Errorf("commit %s is not on the branch %s, or is older than the service: publish only what has been merged",
+			return nil, refusedError(fmt.Errorf("commit %s is not on the branch %s, or is older than the service: publish only what has been merged",
 				short(request.Commit), service.Service.Source.Branch))
 		case !unknown && connect.CodeOf(err) != connect.CodeUnavailable && ctx.Err() == nil:
-			return "", refusedError(err)
+			return nil, refusedError(err)
 		case !said && waited > 2*branchLag:
 			said = true
 			view.line("Waiting for a builder to read the branch. `fleetwave status %s` says if none can.", request.Service)
 		}
 		if !wait.Sleep(ctx, commitPoll) {
-			return "", refusedError(fmt.Errorf("stopped waiting for a builder to see commit %s, and published nothing", short(request.Commit)))
+			return nil, refusedError(fmt.Errorf("stopped waiting for a builder to see commit %s, and published nothing", short(request.Commit)))
 		}
 	}
 }
