@@ -13,3 +13,9 @@ A single controller without stores has nobody to vouch for it, and went on from 
 **Cost.** Those waits.
 
 **Test.** `TestEmptyAndAbsentControllersThatAreAMajorityAreWaitedFor` and `TestALeaderNoticesARelayWithANewerGoal`.
+
+**Old disks.** If several restarted controllers and the absent ones are a majority, the rest now wait for an absent one, or for one store's mark. So four of five that reboot while every store is down have no leader until one is back.
+The test is `TestOldDisksAndAbsentControllersThatAreAMajorityAreWaitedFor`.
+
+**What is left.** Every controller answers, every one that had a decision has an old disk, and no store that has its mark is up. That is the same, to all who are up, as a plain power cut after which the controllers return first.
+To wait for every store then would let one dead store stop a fleet whose controllers are all whole. `knownbugs/run M44` shows it.

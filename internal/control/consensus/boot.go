@@ -145,6 +145,7 @@ func decideBoot(e evidence) bootDecision {
 	alone := slices.Equal(voters, []string{e.self})
 	var writable, writablePeers int // voters that can write, and so be fenced: with and without this node
 	var empty int                   // voters with nothing on their disks
+	var unsure int                  // voters whose disks may be old
 	hasLeader, peersCaughtUp := false, true
 	for name, s := range e.controllers {
 		if !s.Stuck && slices.Contains(voters, name) {
@@ -156,6 +157,9 @@ func decideBoot(e evidence) bootDecision {
 		if slices.Contains(voters, name) && !genesis.below(lastOf(s)) {
 			empty++
 		}
+		if slices.Contains(voters, name) && !s.Sound {
+			unsure++
+		}
 		hasLeader = hasLeader || s.Led
 		peersCaughtUp = peersCaughtUp && (s.Sound || name == e.self)
 	}
@@ -163,15 +167,19 @@ func decideBoot(e evidence) bootDecision {
 		return wait("a store has marked %v, which no controller that answers has: start the one that has it, "+
 			"or restore a backup", v.catchUpTo)
 	}
-	if newest.JustRestored { // The operator has given up whatever the empty ones had.
-		empty = 0
+	if newest.JustRestored { // The operator has given up whatever the others had.
+		empty, unsure = 0, 0
 	}
 	if empty > len(voters)/2 && len(e.stores) < len(stores) {
 		return wait("most controllers have lost their data, so only the stores can tell whether the rest have all of it, " +
 			"and not every store answers")
 	}
 	// An empty peer vouches for nothing. Together with the absent ones, several may have been the majority that had a decision.
-	if away := e.absent(slices.Clone(voters)); empty > 1 && len(away) > 0 && empty+len(away) > len(voters)/2 && !hasLeader {
+	away := e.absent(slices.Clone(voters))
+	mayHideADecision := func(disks int) bool {
+		return disks > 1 && len(away) > 0 && disks+len(away) > len(voters)/2 && !hasLeader
+	}
+	if mayHideADecision(empty) {
 		if why := e.whyWitnessesCannotVouch(stores); why != "" {
 			return wait("%d controllers have lost their data, so without %s only the stores can tell whether the rest have all of it, and %s",
 				empty, list(away), why)
@@ -184,6 +192,11 @@ func decideBoot(e evidence) bootDecision {
 	case !alone && len(absent) == 0:
 		v.by = byEveryPeer
 	case writablePeers > len(voters)/2:
+		// An old disk looks like any other after a power cut. That is too common to wait for every store, but one mark is a good check.
+		if mayHideADecision(unsure) && !e.whole && len(stores) > 0 && mark == nil && e.marked == nil {
+			return wait("%d controllers have restarted, so without %s only a store can tell whether their disks are old, and none does",
+				unsure, list(away))
+		}
 		v.by, grace = byMostPeers, fenceGrace
 	case writable <= len(voters)/2:
 		return wait("no majority: %d of %d controllers answer and can write", writable, len(voters))

@@ -36,7 +36,9 @@ var flaws = map[string]func(evidence) bootDecision{
 		for name := range e.stores {
 			stores[name] = witness.Testimony{Mark: &api.Mark{Term: 1, Index: 1}}
 		}
-		e.stores, e.marked = stores, nil
+		if e.stores = stores; e.marked != nil {
+			e.marked = &api.Mark{Term: 1, Index: 1}
+		}
 		return decideBoot(e)
 	},
 }

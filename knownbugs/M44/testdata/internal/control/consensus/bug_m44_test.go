@@ -1,0 +1,18 @@
+package consensus
+
+import "testing"
+
+func TestBugM44AMajorityOfOldDisksLosesADecision(t *testing.T) {
+	simulate(t, 3, 2, standard, func(t *testing.T, w *world) {
+		a, b, c, _, _ := w.cast()
+		w.powerCut(c)
+		diskA, diskB := a.disk.read(), b.disk.read()
+		w.mustMakeDurable("W")
+		w.powerCut(a, b, w.stores[0], w.stores[1])
+		w.restartOn(a, diskA)
+		w.restartOn(b, diskB)
+		if w.start(c); w.fateOf("W") == lost {
+			t.Error("a durable entry is lost")
+		}
+	})
+}
