@@ -62,6 +62,10 @@ func checkPorts(run *api.Run) error {
 		usedBy[number] = key
 	}
 	fixed := func(key string, number uint32) {
+		const firstUnprivileged = 1024
+		hasOwnUsers := run.GetRuntime() == api.Run_RUNTIME_CONTAINER && run.GetUser() == ""
+		need(number == 0 || number >= firstUnprivileged || !hasOwnUsers,
+			"%s is below 1024, where a container's own root may not listen: give the program a higher port and put this one in listen, or set run.user to root", key)
 		if number == 0 {
 			return
 		}

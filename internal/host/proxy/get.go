@@ -58,10 +58,20 @@ func (e *exchange) passGet(r *http.Request) error {
 	buffer := copyBuffers{}.Get()
 	defer copyBuffers{}.Put(buffer)
 	// The struct hides the client's ReadFrom, which would send the header in a packet of its own.
-	if _, err := io.CopyBuffer(struct{ io.Writer }{e.client}, response.Body, buffer); err != nil {
+	if _, err := io.CopyBuffer(struct{ io.Writer }{e.client}, flushingBody{response.Body.(*call)}, buffer); err != nil {
 		panic(http.ErrAbortHandler) // The client must not take the response for whole.
 	}
 	return nil
+}
+
+// A flushingBody sends the client what there is of an answer, before it waits for more.
+type flushingBody struct{ *call }
+
+func (b flushingBody) Read(p []byte) (int, error) {
+	if b.conn.in.Buffered() == 0 && b.source != http.NoBody {
+		_ = http.NewResponseController(b.client).Flush()
+	}
+	return b.call.Read(p)
 }
 
 // received is a transport whose response has arrived already.

@@ -27,6 +27,8 @@ const (
 	programIdleTimeout = time.Second
 	maxIdleToProgram   = 4096
 	copyBufferBytes    = 32 << 10
+	// maxHeldBack is how long a part of an answer may wait for the next.
+	maxHeldBack = 50 * time.Millisecond
 )
 
 // Failed requests are not logged, because a client could fill the disk with them.
@@ -188,6 +190,7 @@ type exchange struct {
 	waitedForClient, latency time.Duration
 
 	conn     *net.TCPConn // to the program, if a transport has made it
+	tape     *tape        // nil unless an HTTP/2 request has a body
 	isStream bool         // the answer has begun, and may never end
 
 	rejected  bool // the transport would not send the request
@@ -208,6 +211,11 @@ func (e *exchange) pass(r *http.Request) error {
 	case isPlainGet(r):
 		return e.passGet(r)
 	case r.ProtoMajor == 2:
+		if r.ContentLength != 0 {
+			e.tape, r = &tape{source: e.body}, r.WithContext(r.Context())
+			r.GetBody = e.tape.rewind
+			r.Body, _ = r.GetBody()
+		}
 		return e.passToTransport(exactHTTP2{e.links.http2}, r)
 	case httpguts.HeaderValuesContainsToken(r.Header["Connection"], "Upgrade") && r.Header.Get("Upgrade") != "" && r.ContentLength == 0:
 		e.client = upgradable{e.client}
@@ -290,15 +298,19 @@ func (e *exchange) passThrough(transport http.RoundTripper, r *http.Request) (er
 			if closeIfEarly(e.client, r, e.body) {
 				proxy.FlushInterval = -1 // The client may be waiting for this before it sends more.
 			}
+			if e.tape != nil {
+				e.tape.answered.Store(true)
+			}
 			if r.ProtoMajor == 2 {
 				response.Body = streamBody{ReadCloser: response.Body, request: e.body.source}
 			}
 			return nil
 		},
-		Transport:    transport,
-		BufferPool:   copyBuffers{},
-		ErrorLog:     discard,
-		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, cause error) { err = cause },
+		Transport:     transport,
+		FlushInterval: maxHeldBack,
+		BufferPool:    copyBuffers{},
+		ErrorLog:      discard,
+		ErrorHandler:  func(_ http.ResponseWriter, _ *http.Request, cause error) { err = cause },
 	}
 	// Given a context that never ends, ReverseProxy would make its own, which ends at a half-close.
 	ctx, cancel := context.WithCancel(r.Context())
@@ -317,6 +329,12 @@ func isStream(answer *http.Response) bool {
 // addForwarding adds the client's address to X-Forwarded-For. The proxy is part of the host, so it keeps the other
 // forwarding headers that the program would have received, and sets only those that are missing.
 func addForwarding(r *http.Request) {
+	for name := range r.Header {
+		// Some servers take an underscore for a hyphen, and would add such a header's entries after the true one.
+		if len(name) == len("X-Forwarded-For") && strings.Contains(name, "_") && strings.EqualFold(strings.ReplaceAll(name, "_", "-"), "X-Forwarded-For") {
+			delete(r.Header, name)
+		}
+	}
 	address, _, _ := net.SplitHostPort(r.RemoteAddr)
 	if earlier := r.Header["X-Forwarded-For"]; earlier != nil {
 		address = strings.Join(earlier, ", ") + ", " + address

@@ -29,7 +29,9 @@ func (p *program) setNamedPorts(choose func(name string) (*port, error)) error {
 		if p.namedFronts[name] != nil {
 			// The http front tells the program its client's address in X-Forwarded-For instead.
 			passing := new(api.Run)
-			if !settings.GetHttp() {
+			if settings.GetHttp() {
+				passing.Front = api.Run_FRONT_HTTP
+			} else {
 				passing.ProxyProtocol = p.run.GetProxyProtocol()
 			}
 			p.backend.RouteNamed(name, p.order.PortListens[name], p.backendOn(port, passing))

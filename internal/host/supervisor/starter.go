@@ -199,6 +199,8 @@ func (s spec) enterFolderAsRoot() error {
 // makeView arranges what the program can see of the host.
 func (s *spec) makeView() error {
 	if s.Inside {
+		// runc has made pipes of its own, which the image's user could not open as /dev/stdout.
+		_, _ = unix.Fchmod(unix.Stdout, 0o666), unix.Fchmod(unix.Stderr, 0o666)
 		syscall.CloseOnExec(selfFD)
 		if !s.Inherits {
 			syscall.CloseOnExec(listenFD)

@@ -72,8 +72,8 @@ func (k *Keeper) Find(service string, run *api.Run, idle bool) (found Folders, e
 	return found, nil
 }
 
-// CheckUnrecorded is for a program that has run here before. If that was under a version which kept no records, it returns an error
-// unless the program's absolute folder is as that version left it: there, and given to the program's user.
+// CheckUnrecorded is for a program that has run here before. If there are no records, as after an upgrade or a new key, it returns an error
+// unless the program's absolute folder is as it was left: there, and given to the program's user.
 func (k *Keeper) CheckUnrecorded(service string, run *api.Run) error {
 	v := volume{k, service, run.GetData()}
 	records := filepath.Dir(v.recordFile())
@@ -81,7 +81,7 @@ func (k *Keeper) CheckUnrecorded(service string, run *api.Run) error {
 		return nil
 	}
 	info, err := os.Stat(v.data)
-	wasGivenAway := os.Geteuid() == 0 && fleet.HasOwnHome(run)
+	wasGivenAway := os.Geteuid() == 0 && run.GetUser() != "root"
 	if errors.Is(err, fs.ErrNotExist) || err == nil && wasGivenAway && ownerOf(info) == 0 && IsEmpty(v.data) {
 		return fmt.Errorf("run.data: the files of %s are missing: bring them back or, to start without them, run `mkdir -p %s` on the host", v.data, records)
 	}
