@@ -470,8 +470,10 @@ func (x *ReadLogRequest) GetFollow() bool {
 }
 
 type LogText struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Text          []byte                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Text  []byte                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	// In the first message only: how long ago the store last wrote to the log.
+	AgeMs         *int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3,oneof" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +515,13 @@ func (x *LogText) GetText() []byte {
 	return nil
 }
 
+func (x *LogText) GetAgeMs() int64 {
+	if x != nil && x.AgeMs != nil {
+		return *x.AgeMs
+	}
+	return 0
+}
+
 var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
@@ -551,9 +560,11 @@ const file_store_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06follow\x18\x04 \x01(\bR\x06follow\"\x1d\n" +
+	"\x06follow\x18\x04 \x01(\bR\x06follow\"D\n" +
 	"\aLogText\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\fR\x04text2\x8e\x01\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text\x12\x1a\n" +
+	"\x06age_ms\x18\x02 \x01(\x03H\x00R\x05ageMs\x88\x01\x01B\t\n" +
+	"\a_age_ms2\x8e\x01\n" +
 	"\tBuildLogs\x12?\n" +
 	"\bWriteLog\x12\x1d.fleetwave.v1.WriteLogRequest\x1a\x12.fleetwave.v1.Done(\x01\x12@\n" +
 	"\aReadLog\x12\x1c.fleetwave.v1.ReadLogRequest\x1a\x15.fleetwave.v1.LogText0\x01B$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
@@ -603,6 +614,7 @@ func file_store_proto_init() {
 	}
 	file_fleet_proto_init()
 	file_control_proto_init()
+	file_store_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 	// background, for up to logLinger.
 	logFlush  = 2 * time.Second
 	logLinger = 15 * time.Second
+	// logSurvey is how long a reader waits for each store to say how new its log is.
+	logSurvey = 2 * time.Second
 )
 
 // ErrNoLog means that no store which answered has the log.
@@ -137,7 +140,7 @@ func (l *logWriter) copyTo(ctx context.Context, logs apiconnect.BuildLogsClient,
 func ReadLog(ctx context.Context, id *identity.Identity, service, commit string, follow bool, w io.Writer) error {
 	req := &api.ReadLogRequest{Service: service, Commit: commit, Follow: follow}
 	var failures []error
-	for _, store := range nearestFirst(ctx, id, id.Servers(api.Role_ROLE_STORE)) {
+	for _, store := range newestLogFirst(ctx, id, service, commit) {
 		err := readLog(ctx, id, store, req, w)
 		switch {
 		case err == nil || ctx.Err() != nil:
@@ -151,6 +154,34 @@ func ReadLog(ctx context.Context, id *identity.Identity, service, commit string,
 		return fmt.Errorf("reading the log of %s at %s: %w", service, fleet.Short(commit), err)
 	}
 	return ErrNoLog
+}
+
+// newestLogFirst orders the stores by when each last wrote to a log, since one that has missed a rebuild still has an earlier build's.
+func newestLogFirst(ctx context.Context, id *identity.Identity, service, commit string) []*api.Node {
+	ctx, cancel := context.WithTimeout(ctx, logSurvey)
+	defer cancel()
+	stores := slices.Clone(id.Servers(api.Role_ROLE_STORE))
+	written := map[*api.Node]*time.Time{}
+	var asking sync.WaitGroup
+	for _, store := range stores {
+		at := new(time.Time)
+		written[store] = at
+		asking.Go(func() {
+			logs, hangUp := dialLogs(id, store)
+			defer hangUp()
+			stream, err := logs.ReadLog(ctx, &api.ReadLogRequest{Service: service, Commit: commit, Offset: fleet.MaxBuildLogBytes})
+			if err != nil {
+				return
+			}
+			defer stream.Close()
+			if stream.Receive() && stream.Msg().AgeMs != nil {
+				*at = time.Now().Add(-fleet.Millis(*stream.Msg().AgeMs))
+			}
+		})
+	}
+	asking.Wait()
+	slices.SortStableFunc(stores, func(a, b *api.Node) int { return written[b].Compare(*written[a]) })
+	return stores
 }
 
 func readLog(ctx context.Context, id *identity.Identity, store *api.Node, req *api.ReadLogRequest, w io.Writer) error {

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -162,6 +163,11 @@ func (l *logs) ReadLog(ctx context.Context, req *api.ReadLogRequest, stream *con
 		return err
 	}
 	name := logName(req.Service, req.Commit)
+	if info, err := os.Stat(filepath.Join(l.dir, name)); err == nil {
+		if err := stream.Send(&api.LogText{AgeMs: new(time.Since(info.ModTime()).Milliseconds())}); err != nil {
+			return err
+		}
+	}
 	buf := make([]byte, logReadBytes)
 	for offset := req.Offset; ; {
 		n, grew, err := l.read(name, buf, offset)

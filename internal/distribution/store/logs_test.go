@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -121,4 +122,13 @@ func TestTheOldestLogsGo(t *testing.T) {
 	if left, _ := os.ReadDir(l.dir); len(left) != 2 || left[0].Name() != "a" || left[1].Name() != "c" {
 		t.Errorf("left %v", left)
 	}
+}
+
+func TestAStoreThatMissedARebuildIsNotAskedForItsLog(t *testing.T) {
+	r, east, west, _ := twoStores(t)
+	path := func(s *rigStore) string { return s.cfg.DataDir + "/logs/" + logName("search", "abc") }
+	must(t, os.WriteFile(path(east), []byte("failed"), wholeLogMode))
+	must(t, os.Chtimes(path(east), time.Time{}, time.Now().Add(-time.Minute)))
+	must(t, os.WriteFile(path(west), []byte("built"), wholeLogMode))
+	awaitLog(t, r.member("viewer", api.Role_ROLE_VIEW, "east"), "built")
 }
