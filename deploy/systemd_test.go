@@ -193,7 +193,8 @@ func TestThePackageUnderARealSystemd(t *testing.T) {
 	agent, relay, web := supervisortest.Address(), supervisortest.Address(), supervisortest.Address()
 	m.do("%s", join("relay", "--name=relay", relay, ""))
 	m.do("%s", join("agent", "--any-host", agent, ""))
-	m.do("%s", join("agent", "--any-host", agent, `--label "note=a b" --rack '"$it'"'"'s \n'`))
+	_, withoutToken, _ := strings.Cut(join("agent", "--any-host", agent, `--label "note=a b" --rack '"$it'"'"'s \n'`), " ")
+	m.do("%s", withoutToken)
 	if args := m.do(`tr '\0' '|' </proc/%s/cmdline`, m.agentPID()); !strings.HasSuffix(args, `|--label|note=a b|--rack|"$it's \n|`) {
 		t.Errorf("the agent's arguments are %s", args)
 	}

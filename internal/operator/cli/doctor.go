@@ -79,6 +79,7 @@ func (a *app) doctorCommand() *cobra.Command {
 			if err := a.connect(); err != nil {
 				return err
 			}
+			bestEffort(ctx, a.refreshCredentials) // The survey cannot renew a certificate whose root has been retired.
 			c := &checkup{app: a}
 			var asked time.Time
 			survey, status := c.diagnose(ctx, func() *diagnosis.Survey {

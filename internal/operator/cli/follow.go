@@ -84,6 +84,12 @@ func (a *app) watchRollout(ctx context.Context, rollout *api.Rollout) error {
 func (a *app) findRollout(ctx context.Context, name string) (*api.Rollout, error) {
 	service, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: name})
 	switch {
+	case connect.CodeOf(err) == connect.CodePermissionDenied: // A role for some services is not told which others exist.
+		rollout, notRollout := a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: name})
+		if notRollout == nil || connect.CodeOf(notRollout) == connect.CodeUnavailable {
+			return rollout, notRollout
+		}
+		return nil, err
 	case connect.CodeOf(err) == connect.CodeNotFound:
 		rollout, err := a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: name})
 		if connect.CodeOf(err) == connect.CodeNotFound {

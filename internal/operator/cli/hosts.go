@@ -14,6 +14,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
@@ -62,7 +63,12 @@ func (a *app) hostsCommand() *cobra.Command {
 	c.Flags().StringArrayVarP(&labels, "label", "l",
 		nil, "only hosts with `KEY=VALUE[,VALUE]`; name, region and rack count as labels")
 	c.Flags().BoolVar(&request.OnlyTroubled, "troubled", false, "only hosts that are silent, or not healthy on their goal")
-	c.Flags().IntVarP(&limit, "limit", "n", 200, "how many to list; 0 for all")
+	c.Flags().IntVarP(&limit, "limit", "n", 200, "how many to list; 0 for all, which is the default with --json")
+	c.PreRun = func(c *cobra.Command, _ []string) {
+		if a.json && !c.Flags().Changed("limit") { // A script would not notice that the list is cut.
+			limit = 0
+		}
+	}
 	c.AddCommand(
 		a.showHostCommand(),
 		a.labelCommand(),
@@ -251,15 +257,15 @@ const askedToLeaveFile = "asked-to-leave"
 func (a *app) leaveCommand() *cobra.Command {
 	return command("leave", "Retire this host for good, as its machine shuts down", a.connected(func(ctx context.Context, _ []string) error {
 		a.givesOrder = true
-		done, err := a.client.Leave(ctx, &api.LeaveRequest{})
 		// Leaving revokes the key, which closes the connection. So the answer is often the refusal of a repeated call. But an admin may
 		// have revoked the key instead, so that means success only if some call with this key may have been carried out.
 		asked := filepath.Join(a.id.Dir(), askedToLeaveFile)
-		mayHaveLeft := !client.Refused(err)
-		if mayHaveLeft {
-			_ = os.WriteFile(asked, nil, 0o600) // Without it, only a repeat of this command fails.
-		} else if _, missing := os.Stat(asked); missing == nil {
-			mayHaveLeft = true
+		_, neverAsked := os.Stat(asked)
+		_ = atomicfile.WriteFile(asked, nil, 0o600) // Without it, only a repeat of this command fails.
+		done, err := a.client.Leave(ctx, &api.LeaveRequest{})
+		mayHaveLeft := neverAsked == nil || !client.Refused(err)
+		if !mayHaveLeft {
+			_ = os.Remove(asked)
 		}
 		if connect.CodeOf(err) == connect.CodeUnauthenticated && strings.Contains(err.Error(), identity.ErrRevoked.Error()) {
 			if !mayHaveLeft {

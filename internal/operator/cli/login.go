@@ -55,7 +55,7 @@ func (l *login) run(ctx context.Context, args []string) error {
 	old, _ := identity.Load(dir)
 	has := func(file string) bool { _, err := os.Lstat(filepath.Join(dir, file)); return err == nil }
 	occupied := has(identity.RootsFile) || has(identity.CertificateFile) || has(identity.KeyFile) && len(args) == 0
-	if occupied && (old == nil || len(args) > 0 || old.Node().Session == nil) {
+	if occupied && (len(args) > 0 || !identity.HoldsSession(dir)) {
 		return fmt.Errorf("%s already holds credentials: remove it, or choose another --context or --identity", dir)
 	}
 
@@ -65,7 +65,7 @@ func (l *login) run(ctx context.Context, args []string) error {
 	} else if id, err = l.signIn(ctx, old); err == nil && old != nil && !id.SameFleet(old) {
 		err = fmt.Errorf("%s holds a session of another fleet: remove it, or choose another --context or --identity", dir)
 	} else if err == nil {
-		err = id.SaveTo(dir)
+		err = id.SaveSessionTo(dir)
 	}
 	if err != nil {
 		return err

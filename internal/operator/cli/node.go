@@ -95,7 +95,9 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 			}
 			return err
 		}
-		if enrolOnly {
+		if enrolOnly && token != "" {
+			return checkEnrolledAsAsked(ctx, n.id, asked)
+		} else if enrolOnly {
 			return nil
 		}
 		if _, port, err := net.SplitHostPort(n.id.MovedTo()); err == nil {

@@ -2,15 +2,18 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 func (a *app) secretCommand() *cobra.Command {
@@ -53,7 +56,19 @@ func (a *app) readSecret(ctx context.Context) ([]byte, error) {
 		return a.promptForSecret(ctx)
 	}
 	// One byte too many makes the controllers refuse the value, so it is never cut short silently.
-	return io.ReadAll(io.LimitReader(os.Stdin, fleet.MaxSecretBytes+1))
+	return readUninterrupted(ctx, io.LimitReader(os.Stdin, fleet.MaxSecretBytes+1))
+}
+
+// signalLag is how much later than the other processes of its pipeline this one may get a signal that was sent to all.
+const signalLag = 100 * time.Millisecond
+
+// readUninterrupted reads to the end. Ctrl-C also ends the process that writes to a pipe, which looks like the end of its output.
+func readUninterrupted(ctx context.Context, r io.Reader) ([]byte, error) {
+	all, err := io.ReadAll(r)
+	if wait.Sleep(ctx, signalLag); ctx.Err() != nil {
+		return nil, errors.New("interrupted, so the input may be incomplete")
+	}
+	return all, err
 }
 
 func (a *app) secretListCommand() *cobra.Command {
@@ -84,7 +99,7 @@ func (a *app) secretDeleteCommand() *cobra.Command {
 
 // pinSecrets fills in the versions of a service's secrets as the controllers would, so that a plan can compare them.
 func (a *app) pinSecrets(ctx context.Context, service *api.Service) error {
-	if len(fleet.SecretRefs(service.Run)) == 0 && service.Source.GetForge() == nil {
+	if len(fleet.SecretRefs(service.Run))+len(fleet.SiteSecrets(service)) == 0 {
 		return nil
 	}
 	list, err := a.client.ListSecrets(ctx, &api.ListSecretsRequest{Service: service.Name})

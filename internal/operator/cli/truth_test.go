@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"context"
 	"io"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/operator/diagnosis"
@@ -64,4 +67,14 @@ func TestTheBytesOfAnEarlierRolloutAreNotSaidToHaveMoved(t *testing.T) {
 	if got := p.moved(); got != "" {
 		t.Errorf("without an upload it says %q", got)
 	}
+}
+
+func TestInputThatEndsJustBeforeAnInterruptIsNotTaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		defer cancel()
+		if value, err := readUninterrupted(ctx, strings.NewReader("half")); err == nil {
+			t.Errorf("the value is %q", value)
+		}
+	})
 }

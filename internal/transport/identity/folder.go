@@ -47,6 +47,10 @@ func Load(dir string) (*Identity, error) {
 		return nil, fmt.Errorf("%w in %s", ErrNotEnrolled, dir)
 	}
 	id, err := load(dir)
+	if err != nil && HoldsSession(dir) { // A login may be replacing it.
+		defer lockFolder(dir)()
+		id, err = load(dir)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("loading the credentials in %s: %w", dir, err)
 	}

@@ -39,7 +39,13 @@ func (strictJSON) Unmarshal(text []byte, message any) error {
 // checkNothingEmpty refuses a field that was given as empty text, an empty list, null or a life of zero, which protobuf takes for one that was left out.
 func checkNothingEmpty(text []byte) error {
 	var fields map[string]any
-	err := json.Unmarshal(text, &fields)
+	if err := json.Unmarshal(text, &fields); err != nil {
+		return err
+	}
+	return checkFields(fields)
+}
+
+func checkFields(fields map[string]any) error {
 	for name, value := range fields {
 		list, isList := value.([]any)
 		number, notNumber := strconv.ParseFloat(fmt.Sprint(value), 64) // A 64-bit number may be in quotes.
@@ -47,6 +53,10 @@ func checkNothingEmpty(text []byte) error {
 		if (value == "" || value == nil || isList && len(list) == 0 || noLife) && name != "reason" {
 			return fmt.Errorf("%s is empty: give it a value, or leave it out", name)
 		}
+		inner, _ := value.(map[string]any)
+		if err := checkFields(inner); err != nil {
+			return fmt.Errorf("%s.%w", name, err)
+		}
 	}
-	return err
+	return nil
 }

@@ -1,0 +1,23 @@
+# OP22. The runbook's command excluded only 200 hosts of a region
+
+Found by a tester (a model), in "operations-2".
+
+## How it showed
+
+`hosts --json` was cut in silence.
+
+## Cause
+
+The default limit for the screen applied to scripts too.
+
+## Fix
+
+With `--json` the default is all.
+
+## Cost
+
+None.
+
+## Tests
+
+The tester's script. It has no Go test.
