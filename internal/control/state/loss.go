@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -266,7 +267,7 @@ func (s *State) recallLost(svc *Service, last *api.Goal, decided *api.Stamp) {
 // That is so only if the order has been lost. Otherwise it returns nil.
 func (s *State) LostLabels(certified *api.Node) *api.ChangeNodeRequest {
 	n := s.Node(certified.Name)
-	if n == nil || !bytes.Equal(n.PublicKey, certified.PublicKey) || certified.LabelsVersion <= n.LabelsVersion {
+	if n == nil || !bytes.Equal(n.PublicKey, certified.PublicKey) || certified.LabelsVersion <= n.LabelsVersion && !s.neverHadLabels(n, certified) {
 		return nil
 	}
 	change := &api.ChangeNodeRequest{
@@ -278,4 +279,16 @@ func (s *State) LostLabels(certified *api.Node) *api.ChangeNodeRequest {
 		}
 	}
 	return change
+}
+
+// neverHadLabels is for labels that version 0.2.0 gave, which have no version. They are the newer ones if the audit record is whole,
+// and does not show that the host has had them before.
+func (s *State) neverHadLabels(n, certified *api.Node) bool {
+	mayBeCut := len(s.data.Audit) >= keptAuditRecords*9/10
+	if s.hasEveryDurableEntry() || mayBeCut || certified.Role != api.Role_ROLE_HOST || n.LabelsVersion != 0 || maps.Equal(n.Labels, certified.Labels) {
+		return false
+	}
+	// A sentence may have been cut short.
+	former := fleet.Clip("changed the labels of "+n.Name+" from {"+describeLabels(certified.Labels)+"}", maxSentenceBytes/2)
+	return !slices.ContainsFunc(s.data.Audit, func(r *api.AuditRecord) bool { return strings.HasPrefix(r.What, former) })
 }
