@@ -10,16 +10,17 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | CO12 | A bare majority still waits if the service changed within 0.5 s of the loss. |
 | OP8 | A controller that was removed after the backup can still restore it. |
 | BY5 | For a minute, the API takes a rollout of a build that its caller has registered and no store has. With the command of 0.3.0, BY1, BY2 and BY4 remain. |
-| CN102, ME5 | The command checks for later orders, and not atomically. A `rollback` during an upload withdraws the sound release. The newer of two ships is refused if the older orders while it is hashing. |
-| CN14, CN39 | In JSON, `"services": []` means all services, and `"ttlMs": 0` an hour. |
-| CN16 | A paste that stalls for over a second after its first line is cut. |
-| CN19 | A stored password of the form `digits/...` is shown. |
+| CN102 | A `rollback` during an upload withdraws the sound release, which is the one that `status` shows. |
+| SE27 | The API's Keep takes whichever signed goal its caller brings. |
+| K4 | With 9,000 audit records, labels that 0.2.0 gave after the backup are still undone. |
+| CN16 | On a terminal that does not mark pastes, one that stalls for over a second after its first line is cut. |
+| CN19 | Of a stored password of the form `digits/...`, git may name the digits as a port. |
 | CN27 | A role lets a later `--identity`, `--data` or `--build-user` win, since the units need that. |
 | CN79 | Tokens that 0.3.0 made outlive their session, and so do those for machines without `--sign-out`. |
 
 ## Fixes whose tests are thin
 
-- FL7, OR9, OR31, OR48, SE35, CN31 and CN32 have no Go test of their own.
+- FL7 has no Go test of its own.
 - Many new tests were never run without their fix: those of `volume`, of build scripts, and most of those for input. For them the evidence is the tester's script, which showed the bug before and does not now.
 - Only the cost of uploading before the order was timed.
-- A second reader (a model) found that `lab/play/rollback.go` accepted more refusals than the product's rule gives, and that `explore` allows an unheld file to go out before a held one, as SE44 requires.
+- A second reader (a model) found that `lab/play/rollback.go` accepted more refusals than the product's rule gives, and that `explore` allows an unheld file to go out before a held one, as SE44 requires. The first now counts the two minutes to the order, and the second allows that only on the stable build.

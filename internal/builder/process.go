@@ -132,7 +132,7 @@ func (a account) watchGit(ctx context.Context, dir string, progress io.Writer, a
 		"-c", "i18n.commitEncoding=UTF-8",
 	}
 	if err := a.run(ctx, dir, &stdout, io.MultiWriter(&stderr, progress), append(command, args...)...); err != nil {
-		said := stderr.String()
+		said := withoutLogins(stderr.String())
 		if progress != io.Discard {
 			said = progressLines.ReplaceAllString(said, "")
 		}

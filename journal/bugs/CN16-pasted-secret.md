@@ -11,3 +11,7 @@
 **Cost.** The prompt waits for a second after Enter. A paste that stalls for longer, just at the end of its first line, is still cut.
 
 **Test.** `TestAPastedSecretIsTakenWholeOrRefused`
+
+## The forms that remained
+
+The prompt asks the terminal to mark pastes, and waits for the closing mark however long that takes. On a terminal without marks, a stalled paste sends the same as a typed line. Test: `TestAMarkedPasteThatStallsIsNotCut`.

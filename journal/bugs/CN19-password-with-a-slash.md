@@ -11,3 +11,7 @@
 **Cost.** Such an address must be escaped.
 
 **Test.** `TestWhatWouldBeDroppedOrMisreadIsRefused`
+
+## The forms that remained
+
+The builder now also hides logins in git's own errors. Git may still name the digits as the port to which it could not connect. Test: `TestAPasswordThatBeginsLikeAPortIsNotQuoted`.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -21,6 +22,12 @@ const pasteGap = time.Second
 // What a terminal in raw mode sends for some keys.
 const ctrlC, ctrlD, ctrlU, backspace = 3, 4, 21, 127
 
+// Once it is asked to, a terminal sends marks before and after a paste.
+const (
+	markPastes, unmarkPastes = "\x1b[?2004h", "\x1b[?2004l"
+	pasteBegins, pasteEnds   = "\x1b[200~", "\x1b[201~"
+)
+
 var errNotOneLine = errors.New("the prompt takes one line of text: give this value from a file, as in `fleetwave secret set SERVICE NAME <FILE`")
 
 // promptForSecret reads one line from the terminal without showing it. In its usual mode a terminal cuts a long line short.
@@ -29,6 +36,10 @@ func (a *app) promptForSecret(ctx context.Context) ([]byte, error) {
 	usual, err := term.MakeRaw(stdin)
 	if err != nil {
 		return nil, err
+	}
+	if term.IsTerminal(int(os.Stderr.Fd())) && os.Getenv("TERM") != "dumb" {
+		fmt.Fprint(a.stderr, markPastes)
+		defer fmt.Fprint(a.stderr, unmarkPastes)
 	}
 	fmt.Fprint(a.stderr, "Value: ")
 	defer fmt.Fprintln(a.stderr)
@@ -52,16 +63,32 @@ func readOneLine(ctx context.Context, keyboard io.Reader) (line []byte, err erro
 			}
 		}
 	}()
-	var ended <-chan time.Time
+	var (
+		ended   <-chan time.Time
+		mark    string // what has come of one so far
+		pasting bool
+	)
 	for {
-		key := byte(ctrlC)
+		key, over := byte(ctrlC), ended
+		if pasting {
+			over = nil
+		}
 		select {
-		case <-ended:
+		case <-over:
 			return line, err
 		case key = <-keys:
 		case <-ctx.Done():
 		}
-		switch {
+		switch mark += string(key); {
+		case mark == pasteBegins || mark == pasteEnds:
+			pasting, mark = mark == pasteBegins, ""
+			continue
+		case strings.HasPrefix(pasteBegins, mark) || strings.HasPrefix(pasteEnds, mark):
+			continue
+		case mark != string(key): // It was some other escape sequence.
+			err = errNotOneLine
+		}
+		switch mark = ""; {
 		case key == ctrlC:
 			return nil, errors.New("the prompt was interrupted")
 		case key == '\r' || key == '\n' || key == ctrlD:

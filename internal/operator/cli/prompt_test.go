@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestAPastedSecretIsTakenWholeOrRefused(t *testing.T) {
@@ -19,6 +20,20 @@ func TestAPastedSecretIsTakenWholeOrRefused(t *testing.T) {
 			go io.WriteString(keyboard, typed)
 			if got, err := readOneLine(t.Context(), terminal); (err != nil) != (want == "") || err == nil && string(got) != want {
 				t.Errorf("%.20q gives %.20q, of %d bytes, and the error %v", typed, got, len(got), err)
+			}
+		})
+	}
+}
+
+func TestAMarkedPasteThatStallsIsNotCut(t *testing.T) {
+	for rest, want := range map[string]string{"": "first", "second\r": ""} {
+		synctest.Test(t, func(t *testing.T) {
+			terminal, keyboard := io.Pipe()
+			defer terminal.Close()
+			go io.WriteString(keyboard, pasteBegins+"first\r")
+			time.AfterFunc(time.Minute, func() { io.WriteString(keyboard, rest+pasteEnds) })
+			if got, err := readOneLine(t.Context(), terminal); (err != nil) != (want == "") || err == nil && string(got) != want {
+				t.Errorf("%q gives %q, and the error %v", rest, got, err)
 			}
 		})
 	}
