@@ -76,8 +76,8 @@ func TestKeepLeadsWhereTheLostOrdersWouldHave(t *testing.T) {
 			func(l *Log) { applyRun(l, true, mode("bad")); settingsOpened(l) }, func(l *Log) { l.Must(rollback()) }, nothing, "v1/main-1/",
 		},
 		"SE26: earlier builds are kept": {
-			func(l *Log) { shipped(l, "v2"); shipped(l, "v3") }, func(l *Log) { changed(l, mode("b")) },
-			func(l *Log) { l.Must(rollbackBy(&api.RollbackRequest{To: BuildID("v1")})) }, "v1/main-1/",
+			func(l *Log) { shipped(l, "v2"); shipped(l, "v3"); shipped(l, "v4") }, func(l *Log) { changed(l, mode("b")) },
+			func(l *Log) { l.Must(rollbackBy(&api.RollbackRequest{To: BuildID("v2")})) }, "v2/main-1/",
 		},
 		"SE33: lost settings can be undone and made again": {
 			nothing, func(l *Log) { changed(l, mode("b")) }, func(l *Log) { undoStable(l); applyRun(l, true, mode("b")) }, "v1/main-1/b",

@@ -11,9 +11,10 @@ import (
 )
 
 func TestAChangeIsAlsoNotedAsTheLastReleaseReadsIt(t *testing.T) {
-	l := New(t, 1, nil)
+	l := New(t, 3, nil)
+	inStages(l, 2)
 	before := fleet.DescribeService(l.Svc().Spec)
-	if err := applyChanged(l, func(spec *api.Service) { spec.Policy.BakeMs = 5000 }); err != nil {
+	if err := applyChanged(l, func(spec *api.Service) { spec.Stages[1].Approval = true }); err != nil {
 		t.Fatal(err)
 	}
 	key := fleet.DifferingKeys(before, fleet.DescribeService(l.Svc().Spec))[0]

@@ -208,7 +208,7 @@ func (s *State) rolloutOfBuild(svc *Service, by string, build *api.Build, commit
 
 // newRollout returns a rollout of a release, which it takes over, with its counted hosts and policy fixed. It does not change the state.
 func (s *State) newRollout(svc *Service, stage int, by string, release *api.Release) (*api.Rollout, error) {
-	if err := svc.checkReplace(release); err != nil {
+	if err := cmp.Or(checkUnderstood(svc, svc.Spec), svc.checkReplace(release)); err != nil {
 		return nil, err
 	}
 	counted, stageName := s.CountedIn(svc, stage), at(svc.Spec.Stages, stage).GetName()
@@ -304,7 +304,7 @@ func (s *State) mayAdvance(svc *Service, id string) (*api.Rollout, error) {
 	case s.now() >= GiveUpAt(r):
 		return nil, reject(Conflict, "rollout %s is out of time", id)
 	}
-	return r, nil
+	return r, checkUnderstood(svc, r.Policy)
 }
 
 // finishBake checks that the open wave has baked, and records what the comparisons found. If the policy has no bake,

@@ -43,3 +43,11 @@ func checkValue(field protoreflect.FieldDescriptor, v protoreflect.Value) error 
 	}
 	return nil
 }
+
+// checkUnderstood keeps an older leader from taking a release to more hosts, if a newer one has stored a setting that it would ignore.
+func checkUnderstood(svc *Service, settings proto.Message) error {
+	if err := CheckKnown(settings); err != nil {
+		return reject(Conflict, "a newer controller has taken the file of %s (%v): upgrade the one that leads", svc.Name(), err)
+	}
+	return nil
+}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
-	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 )
 
 func TestBugOR67AVerdictGivesHostsTheOldSecretForAWhile(t *testing.T) {
