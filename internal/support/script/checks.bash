@@ -1,7 +1,13 @@
 # These functions make the checks that script.go puts between a script's commands. Bash reads this file before the script.
 
-# `echo` treats backslashes as it does in this machine's sh.
-[[ $(sh -c 'echo "\\n"') ]] || shopt -s xpg_echo
+# Has `echo` treat backslashes as it does in this machine's sh.
+fleetwave_echo_like_sh() { [[ $(sh -c 'echo "\\n"') ]] || shopt -s xpg_echo; }
+
+# A function that the script exports takes its checks along.
+fleetwave_export() {
+	export -f $(compgen -A function fleetwave_)
+	export fleetwave_marks fleetwave_kills_unseen
+}
 
 # Succeeds if the command before it has failed, and the script has not said `set +e`.
 fleetwave_failed() {
@@ -30,6 +36,7 @@ fleetwave_answer() {
 fleetwave_around() {
 	fleetwave_status=$? fleetwave_options=$-
 	set +e
+	trap - ERR
 }
 
 fleetwave_inside() {
@@ -47,14 +54,14 @@ fleetwave_wrote() {
 fleetwave_searched() { return $(($? == 1 ? 0 : $?)); }
 
 # A substitution that fails leaves a file, which fails the command that it is part of. The argument is that command's number.
-fleetwave_marks=${TMPDIR:-/tmp}/fleetwave-$RANDOM$RANDOM$RANDOM
-
 fleetwave_expand() {
 	fleetwave_status=$? fleetwave_shells[$1]=$BASHPID
 	return "$fleetwave_status"
 }
 
-fleetwave_mark() { : >|"$fleetwave_marks.${fleetwave_shells[$1]}.$1" || builtin kill $$; }
+fleetwave_mark() {
+	{ [[ $fleetwave_options != *e* ]] || echo "a substitution has failed"; } >|"$fleetwave_marks.${fleetwave_shells[$1]}.$1" || builtin kill $$
+}
 
 fleetwave_expanded() {
 	local status=$? mark=$fleetwave_marks.$BASHPID.$1
@@ -68,22 +75,29 @@ fleetwave_expanded() {
 # The background jobs that the script has neither waited for nor killed. For each process id, the shell that started it.
 fleetwave_jobs=()
 
-fleetwave_started() { fleetwave_jobs[$!]=$BASHPID; }
+# No other shell can wait for the job of a subshell, so that leaves a file.
+fleetwave_started() {
+	fleetwave_jobs[$!]=$BASHPID
+	[[ $BASHPID == "$$" || $- != *e* || $fleetwave_kills_unseen == true ]] ||
+		echo 'a subshell or a pipeline has left a job behind: put `wait` inside it' >|"$fleetwave_marks.$!.job"
+}
 
 # Fails if any argument is not one of those jobs.
 fleetwave_forget() {
 	local job status=0
 	for job; do
 		[[ $job != %* ]] || job=$(jobs -p "$job" 2>/dev/null) || continue
+		[[ ! -e $fleetwave_marks.$job.job ]] || command -p rm -f "$fleetwave_marks.$job.job"
 		[[ $job && $job != *[!0-9]* && ${fleetwave_jobs[job]-} ]] && unset "fleetwave_jobs[$job]" || status=1
 	done
 	return "$status"
 }
 
 kill() {
-	local first=1
+	local first=1 IFS=' '
 	case ${1-} in -s | -n) first=3 ;; -*) first=2 ;; esac
-	[[ " $* " =~ [\ -](0|(SIG)?(HUP|USR.|STOP|CONT))\  ]] || fleetwave_forget "${@:first}" || fleetwave_kills_unseen=true
+	[[ " $* " =~ [\ -](0|(SIG)?(HUP|USR.|STOP|CONT))\  ]] || fleetwave_forget "${@:first}" ||
+		{ fleetwave_kills_unseen=true && : >|"$fleetwave_marks.killed"; } 2>/dev/null || :
 	builtin kill "$@"
 }
 

@@ -19,6 +19,9 @@ import (
 //go:embed checks.bash
 var checks string
 
+//go:embed outer.bash
+var outer string
+
 // A Purpose says what a script is for.
 type Purpose int
 
@@ -43,6 +46,8 @@ var (
 	traps = regexp.MustCompile(`\btrap\b`)
 )
 
+var exportsFunctions = regexp.MustCompile(`\b(export|declare|typeset)( +-\w+)* +-\w*f|\bset +-\w*a|allexport`)
+
 // Args returns the command line that runs a script. The error gives the line and the remedy if a failure could go unseen.
 func Args(text string, purpose Purpose) ([]string, error) {
 	file, err := syntax.NewParser().Parse(strings.NewReader(text), "")
@@ -57,9 +62,18 @@ func Args(text string, purpose Purpose) ([]string, error) {
 	if c.hasJobs {
 		c.insert(uint(len(text)), "\nfleetwave_end")
 	}
-	script := fmt.Sprintf(`eval "$1"; shift; fleetwave_kills_at_exit=%t fleetwave_kills_unseen=%t; %s`,
-		c.kills && traps.MatchString(text), killsUnseen(file), c.checked())
-	return []string{"bash", "-e", "-o", "pipefail", "-O", "inherit_errexit", "-O", "expand_aliases", "-c", script, "bash", checks}, nil
+	prelude := fmt.Sprintf(`eval "$1"; fleetwave_marks=$2; shift 2; fleetwave_kills_at_exit=%t fleetwave_kills_unseen=%t; `,
+		c.kills && traps.MatchString(text), killsUnseen(file))
+	if exportsFunctions.MatchString(text) {
+		prelude += "fleetwave_export; "
+	}
+	if echoesEscapes(file) {
+		prelude += "fleetwave_echo_like_sh; "
+	}
+	return []string{
+		"bash", "-c", outer, "bash",
+		"bash", "-e", "-o", "pipefail", "-O", "inherit_errexit", "-O", "expand_aliases", "-c", prelude + c.checked(), "bash", checks,
+	}, nil
 }
 
 // A place describes where a statement stands.
@@ -86,12 +100,18 @@ func (p place) condition() place {
 	return place{leave: p.leave, lax: true, tested: true, ignored: p.ignored, asked: p.asked, last: true}
 }
 
-// takesAnswerOf reports whether the last command of a pipeline answers a question, which a writer's failure must not turn round.
-func (p place) takesAnswerOf(reader *syntax.Stmt) bool {
-	if p.asked {
-		return !calls(reader, "tee", "cat", "head", "tail", "sed")
+// answerIn returns the position of the reader in a pipeline that answers a question, or zero. A writer's failure must not turn that round.
+func (p place) answerIn(members []*syntax.Stmt) int {
+	for i := len(members) - 1; i > 0; i-- {
+		if p.asked && !calls(members[i], "tee", "cat", "head", "tail", "sed") || p.tested && !p.ignored && answers(members[i]) {
+			// What only passes on a grep's lines has no answer of its own.
+			if first := slices.IndexFunc(members[1:i], answers); first >= 0 && !answers(members[i]) {
+				return first + 1
+			}
+			return i
+		}
 	}
-	return p.tested && !p.ignored && answers(reader)
+	return 0
 }
 
 func (p place) question() place {
@@ -150,7 +170,11 @@ func (c *checker) list(stmts []*syntax.Stmt, p place) {
 
 // takesStatus reports whether a statement deals with the failure of the one before it, as `return $?` does.
 func (c *checker) takesStatus(stmt *syntax.Stmt) bool {
-	return (isTest(stmt) || isAssignment(stmt) || calls(stmt, "return", "exit")) && strings.Contains(c.text[start(stmt):end(stmt)], "$?")
+	text := c.text[start(stmt):end(stmt)]
+	if firstLine, _, _ := strings.Cut(text, "\n"); strings.Contains(firstLine, "PIPESTATUS") && !calls(stmt, "echo", "printf") {
+		return true // A check in between would overwrite that.
+	}
+	return (isTest(stmt) || isAssignment(stmt) || calls(stmt, "return", "exit")) && strings.Contains(text, "$?")
 }
 
 // line takes one statement of a list, and sees that nothing runs after its failure.
@@ -200,9 +224,9 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 		c.insert(afterNegation(stmt), " { ")
 		defer c.insert(end(stmt), " || fleetwave_searched; }")
 	}
-	if cmd, ok := stmt.Cmd.(*syntax.BinaryCmd); ok && isPipe(cmd) && p.takesAnswerOf(cmd.Y) {
+	if reader := p.answerIn(pipeline(stmt)); reader > 0 {
 		c.insert(afterNegation(stmt), " { ")
-		defer c.insert(end(stmt), fmt.Sprintf(`; fleetwave_answer $? "${PIPESTATUS[-1]}" %d; }`, stmt.Pos().Line()))
+		defer c.insert(end(stmt), fmt.Sprintf(`; fleetwave_answer $? "${PIPESTATUS[%d]}" %d; }`, reader, stmt.Pos().Line()))
 	}
 	found := substitutions(stmt)
 	if slices.ContainsFunc(found, func(s substitution) bool {
@@ -210,8 +234,12 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 	}) {
 		c.refuse(stmt, "write $(...) in place of the inner backquotes")
 	}
+	if slices.ContainsFunc(found, func(s substitution) bool { return s.reads }) && !calls(stmt, "exec") && !waits.MatchString(c.text[end(stmt):]) {
+		c.refuse(stmt, "bash does not wait for >(...), so follow it with `wait $!`, or use a pipe")
+	}
 	isPredicate := isTest(stmt) && !p.asserted && (p.tested || p.last && p.asked)
-	mustAnswer := isPredicate && p.asked && slices.ContainsFunc(found, func(s substitution) bool { return !s.isProbe() })
+	isAnswer := isPredicate && p.asked || !isTest(stmt) && p.last && (p.asked || p.tested && !p.ignored && answers(stmt))
+	mustAnswer := isAnswer && slices.ContainsFunc(found, func(s substitution) bool { return !s.isProbe() })
 	if len(found) == 0 || isPredicate && !mustAnswer || len(found) == 1 && isAssignment(stmt) {
 		for _, s := range found {
 			inside := p.subshell()
@@ -295,7 +323,7 @@ func (c *checker) pair(cmd *syntax.BinaryCmd, p place) {
 		left.ignored = p.ignored || cmd.Op == syntax.OrStmt && calls(cmd.Y, "true", ":")
 	default:
 		left.lax, left.last, left.asserted = true, true, false
-		left.asked = p.asked || p.tested && endsInPipe(cmd.X)
+		left.asked = p.asked || p.tested && (endsInPipe(cmd.X) || givesUp(cmd.Y))
 	}
 	c.statement(cmd.X, left)
 	c.statement(cmd.Y, right)
@@ -306,6 +334,9 @@ func (c *checker) writer(stmt *syntax.Stmt, p place) {
 	if cmd, ok := stmt.Cmd.(*syntax.BinaryCmd); ok && isPipe(cmd) {
 		c.writer(cmd.X, p)
 		c.writer(cmd.Y, p)
+		return
+	}
+	if listsJobs(stmt) {
 		return
 	}
 	c.insert(afterNegation(stmt), " { "+beforeWriter)

@@ -252,3 +252,42 @@ func TestKillingOneJobExcusesNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestTheChecksNeitherHideAFailureNorMakeOne(t *testing.T) {
+	for text, want := range map[string]string{
+		`if grep -q FAILED <<<"$(bad)"; then exit 1; fi`:                                    fails,
+		`grep -q FAILED <(bad) || passed=yes`:                                               fails,
+		`if grep -q FAILED <<<"$(echo fine)"; then exit 1; fi`:                              "end",
+		`if ! out=$(bad); then echo $out; fi`:                                               "FAILED end",
+		"if bad | grep FAILED | head -1 >/dev/null; then exit 1; fi":                        fails,
+		"if echo fine | grep FAILED | head -1; then exit 1; fi":                             "end",
+		"f() { false; true; }; f && exit 1 || echo clean":                                   fails,
+		"{ sleep 0.1; echo a; } & for j in $(jobs -p); do wait $j; done":                    "a end",
+		"sleep 60 & kill $(jobs -p)":                                                        "end",
+		"sleep 60 & jobs -p | xargs kill":                                                   "end",
+		"echo a | while read t; do false & done; wait":                                      "end fails",
+		"f() { false & }; f | cat; wait":                                                    "end fails",
+		"f() { true & wait; }; f | cat":                                                     "end",
+		"server=$(sleep 60 >&- & echo $!); kill $server":                                    "end",
+		`set +e +o pipefail; f() { false | cat; [ "${PIPESTATUS[0]}" = 0 ] || exit 1; }; f`: fails,
+		`IFS=$'\n\t'; false & kill -0 $! || true; wait`:                                     fails,
+		`exec true "$(false)"`:                                                              fails,
+		`f() { case $(false) in *) return 0;; esac; }; f`:                                   "end fails",
+		`set +e; exec true "$(false)"`:                                                      "",
+		`f() { echo "$(echo $1)" | cat; true; }; export -f f; bash -c 'f a'`:                "a end",
+		`f() { false; case $? in 1) return 1;; esac; }; export -f f; bash -c f`:             fails,
+		`echo "$(printf 'a\134nb')"`:                                                        `a\nb end`,
+		"set -E; trap 'exit 1' ERR; yes | head -1":                                          "y end",
+		"set -E; trap 'echo trapped' ERR; false | cat":                                      "trapped fails",
+		"tee >(false) </dev/null; wait $! || true":                                          fails,
+		"exec > >(cat)": "end",
+	} {
+		// A process substitution may fail before its command ends, or after.
+		if got := run(t, "bad() { echo FAILED; false; }\n"+text+"\necho end", Build); got != want && !(want == fails && got == "end fails") {
+			t.Errorf("%q gave %q, want %q", text, got, want)
+		}
+	}
+	if got := run(t, "tee >(cat) </dev/null", Build); !strings.Contains(got, "wait $!") {
+		t.Errorf("a writer that nothing waits for gave %q", got)
+	}
+}

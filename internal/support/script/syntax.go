@@ -129,21 +129,22 @@ func needsNoCheck(stmt *syntax.Stmt) bool {
 type substitution struct {
 	stmts []*syntax.Stmt
 	end   uint
+	reads bool // it is >(...)
 }
 
 // substitutions returns those in a statement's own words that run a command.
 func substitutions(stmt *syntax.Stmt) (found []substitution) {
-	add := func(stmts []*syntax.Stmt, closing syntax.Pos) {
-		if slices.ContainsFunc(stmts, func(s *syntax.Stmt) bool { return s.Cmd != nil }) {
-			found = append(found, substitution{stmts, closing.Offset()})
+	add := func(stmts []*syntax.Stmt, closing syntax.Pos, reads bool) {
+		if slices.ContainsFunc(stmts, func(s *syntax.Stmt) bool { return s.Cmd != nil && !listsJobs(s) }) {
+			found = append(found, substitution{stmts, closing.Offset(), reads})
 		}
 	}
 	syntax.Walk(stmt, func(node syntax.Node) bool {
 		switch node := node.(type) {
 		case *syntax.CmdSubst:
-			add(node.Stmts, node.Right)
+			add(node.Stmts, node.Right, false)
 		case *syntax.ProcSubst:
-			add(node.Stmts, node.Rparen)
+			add(node.Stmts, node.Rparen, node.Op == syntax.CmdOut)
 		case *syntax.Stmt:
 			return node == stmt
 		}
@@ -152,7 +153,7 @@ func substitutions(stmt *syntax.Stmt) (found []substitution) {
 	return found
 }
 
-// askedFunctions returns the words in the conditions of `if` and after `!`, and in the functions that those name in turn. The condition
+// askedFunctions returns the words in the conditions of `if`, after `!` and before `&& exit 1`, and in the functions that those name. The condition
 // of a loop does not count, since a loop takes a failure as a reason to try again.
 func askedFunctions(file *syntax.File) map[string]bool {
 	var pending []*syntax.Stmt
@@ -165,6 +166,10 @@ func askedFunctions(file *syntax.File) map[string]bool {
 			}
 		case *syntax.IfClause:
 			pending = append(pending, node.Cond...)
+		case *syntax.BinaryCmd:
+			if node.Op == syntax.AndStmt && givesUp(node.Y) && !calls(node.Y, "return") {
+				pending = append(pending, node.X)
+			}
 		case *syntax.WhileClause:
 			for _, stmt := range node.Cond {
 				loops[stmt] = true
@@ -278,4 +283,19 @@ func (s substitution) isProbe() bool {
 	discardsErrors := func(r *syntax.Redirect) bool { return r.N != nil && r.N.Value == "2" && r.Word.Lit() == "/dev/null" }
 	return slices.ContainsFunc(first.Redirs, discardsErrors) ||
 		calls(first, "command", "which", "type", "ls", "cat", "find", "stat", "readlink", "pgrep", "pidof", "printenv", "getent", "id", "git", "diff", "cmp")
+}
+
+// listsJobs reports whether a statement begins with `jobs`, which would find none in a further subshell.
+func listsJobs(stmt *syntax.Stmt) bool { return calls(pipeline(stmt)[0], "jobs") }
+
+var escape = regexp.MustCompile(`\\[0abcefnrtv]`)
+
+// echoesEscapes reports whether a script may have been written for an `echo` that turns \n into a line break.
+func echoesEscapes(file *syntax.File) (found bool) {
+	syntax.Walk(file, func(node syntax.Node) bool {
+		stmt, ok := node.(*syntax.Stmt)
+		found = found || ok && (calls(stmt, "echo") || isAssignment(stmt) && len(substitutions(stmt)) == 0) && mentions(stmt, escape)
+		return true
+	})
+	return found
 }

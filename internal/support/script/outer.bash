@@ -1,0 +1,14 @@
+# Runs the script, and then looks for the failures that it has left unread, as it does if it ends by `exec`. A file that is not empty names one.
+marks=${TMPDIR:-/tmp}/fleetwave-$$-$RANDOM$RANDOM$RANDOM
+"$@" "$marks"
+status=$?
+shopt -s nullglob
+left=("$marks".*)
+for mark in "${left[@]}"; do
+	if [[ $status == 0 && -s $mark && ! ($mark == *.job && -e $marks.killed) ]]; then
+		echo "fleetwave: $(<"$mark")" >&2
+		status=1
+	fi
+done
+[[ ${#left[@]} == 0 ]] || command -p rm -f "${left[@]}"
+exit "$status"

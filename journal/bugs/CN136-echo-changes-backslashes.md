@@ -1,0 +1,23 @@
+# CN136. `echo` changes backslashes
+
+Found by a tester (a model), in "connectors-3".
+
+## How it showed
+
+`echo "$json"` shipped a file that was no longer JSON.
+
+## Cause
+
+`echo` always behaved as in the builder's `sh`, for scripts that were written for 0.3.0.
+
+## Fix
+
+It does so only if the script itself has an escape in an `echo` or an assignment. A script that has both still changes its data.
+
+## Cost
+
+A script that relied on dash to expand escapes in a file's text needs `printf %b`.
+
+## Test
+
+`TestTheChecksNeitherHideAFailureNorMakeOne` in internal/support/script.
