@@ -1621,7 +1621,9 @@ type Token struct {
 	// For a token of version 0.2.0, which needed no name: the relays or stores that it has enrolled, but for some that have been retired.
 	Servers []string `protobuf:"bytes,12,rep,name=servers,proto3" json:"servers,omitempty"`
 	// Its maker had signed in, and may lose their role without any key being revoked.
-	BySession     bool `protobuf:"varint,9100,opt,name=by_session,json=bySession,proto3" json:"by_session,omitempty"`
+	BySession bool `protobuf:"varint,9100,opt,name=by_session,json=bySession,proto3" json:"by_session,omitempty"`
+	// The name of its maker. Empty in a token that 0.3.0 made.
+	MadeBy        string `protobuf:"bytes,590,opt,name=made_by,json=madeBy,proto3" json:"made_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1760,6 +1762,13 @@ func (x *Token) GetBySession() bool {
 		return x.BySession
 	}
 	return false
+}
+
+func (x *Token) GetMadeBy() string {
+	if x != nil {
+		return x.MadeBy
+	}
+	return ""
 }
 
 // The stores that hold a build now.
@@ -5341,7 +5350,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12&\n" +
 	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x1c\n" +
-	"\abounded\x18\x03 \x01(\bB\x02\x18\x01R\abounded\"\xe2\x03\n" +
+	"\abounded\x18\x03 \x01(\bB\x02\x18\x01R\abounded\"\xfc\x03\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x12\n" +
@@ -5359,7 +5368,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0eenrolled_bytes\x18\v \x01(\x04R\renrolledBytes\x12\x18\n" +
 	"\aservers\x18\f \x03(\tR\aservers\x12\x1e\n" +
 	"\n" +
-	"by_session\x18\x8cG \x01(\bR\tbySession\"`\n" +
+	"by_session\x18\x8cG \x01(\bR\tbySession\x12\x18\n" +
+	"\amade_by\x18\xce\x04 \x01(\tR\x06madeBy\"`\n" +
 	"\vBuildStored\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\tR\x06stores\x12#\n" +

@@ -34,11 +34,16 @@ func (c control) RotateKeys(ctx context.Context, req *api.KeysRequest) (*api.Don
 func (c control) RetireKeys(ctx context.Context, req *api.KeysRequest) (*api.Done, error) {
 	memberList := c.Identity.MemberList()
 	generation := memberList.GetKeys().GetGeneration()
-	if memberList.GetKeys().GetOldestTrusted() < generation {
+	cmd := &api.Command{By: caller(ctx).GetName(), Key: req.Key, Kind: &api.Command_RetireKeys{RetireKeys: generation}}
+	t, repeats := termOf(ctx), false
+	t.locked(func() { _, repeats = t.state.Receipt(cmd) })
+	if !repeats && memberList.GetKeys().GetOldestTrusted() < generation {
 		late := make([]error, len(memberList.Servers))
 		var probes sync.WaitGroup
 		for i, n := range memberList.Servers {
-			probes.Go(func() { late[i] = c.checkRenewed(ctx, n, generation) })
+			if !c.Identity.Revokes(n) {
+				probes.Go(func() { late[i] = c.checkRenewed(ctx, n, generation) })
+			}
 		}
 		probes.Wait()
 		if err := errors.Join(late...); err != nil {
@@ -55,7 +60,7 @@ func (c control) RetireKeys(ctx context.Context, req *api.KeysRequest) (*api.Don
 			return nil, err
 		}
 	}
-	return done(ctx, &api.Command{Key: req.Key, Kind: &api.Command_RetireKeys{RetireKeys: generation}})
+	return done(ctx, cmd)
 }
 
 func (c control) checkRenewed(ctx context.Context, server *api.Node, generation uint32) error {

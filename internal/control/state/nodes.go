@@ -58,11 +58,11 @@ func (s *State) enrolAll(enrolments []*api.Enrolment) []Enrolled {
 			continue
 		}
 		isNew := s.byName[n.Name] == nil
-		results[i].Node = s.enrol(n)
 		token, _ := s.Token(e.TokenHash)
 		if token.Name != "" {
 			token.UsedBy = n.PublicKey
 		}
+		results[i].Node = s.enrol(n)
 		if isNew {
 			s.countAgainst(token, n)
 			s.countName(token, n)
@@ -118,9 +118,16 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 	}
 	if n.Role == api.Role_ROLE_HOST && !bytes.Equal(old.GetPublicKey(), n.PublicKey) {
 		relabelled := old.GetLabelsVersion() > 0 && !old.Retired
-		if relabelled && len(token.Labels.GetLabels()) == 0 && !maps.Equal(old.Labels, n.Labels) {
+		if relabelled && !maps.Equal(old.Labels, n.Labels) {
 			return nil, reject(Conflict, "an operator has given %s the labels {%s}, and it asks for {%s}: correct its --label flags, "+
-				"or make a token with the labels that it is to have", n.Name, describeLabels(old.Labels), describeLabels(n.Labels))
+				"or first change those on record with `fleetwave hosts label`", n.Name, describeLabels(old.Labels), describeLabels(n.Labels))
+		}
+		if old != nil {
+			moved := proto.CloneOf(n)
+			moved.Number = old.Number
+			if err := s.checkStaysInStage(moved); err != nil {
+				return nil, err
+			}
 		}
 		if err := cmp.Or(s.checkRoomOn(token), s.checkChosenLabels(token, n)); err != nil {
 			return nil, err
@@ -165,28 +172,6 @@ func (s *State) enrol(n *api.Node) *api.Node {
 	}
 	s.putNode(n)
 	return n
-}
-
-// ForgottenHost returns the record for the holder of a certificate, if that is a host which enrolled in entries that have been lost, and
-// nothing has taken its place. Otherwise it returns nil.
-func (s *State) ForgottenHost(who *api.Node) *api.Node {
-	// A thief of the fleet's former keys can make any certificate.
-	genuine := who.GetRole() == api.Role_ROLE_HOST && who.Generation == s.data.MemberList.Keys.GetGeneration()
-	if !genuine || s.byName[who.Name] != nil || who.Number == 0 || who.Number > s.data.SpentHostNumbers || s.Host(who.Number) != nil ||
-		s.Revoked(who.PublicKey) || s.revoked.serials.Contains(fleet.KeySerial(who)) || checkNode(who) != nil {
-		return nil
-	}
-	return &api.Node{
-		Name: who.Name, Role: who.Role, Region: who.Region, Rack: who.Rack, Address: who.Address, Number: who.Number,
-		Labels: who.Labels, LabelsVersion: who.LabelsVersion, PublicKey: who.PublicKey, KeySerial: who.KeySerial,
-	}
-}
-
-func (s *State) recoverHost(who *api.Node) {
-	if n := s.ForgottenHost(who); n != nil {
-		s.putNode(n)
-		s.recordRoutine(n.Name, "is on record again as a host in %s, after a restore had forgotten it", n.Region)
-	}
 }
 
 func (s *State) nextNumber() uint32 { return max(uint32(len(s.byNumber)), s.data.SpentHostNumbers+1) }
@@ -250,8 +235,13 @@ func (s *State) changeNode(by string, change *api.ChangeNodeRequest) error {
 		did, n.Retired = "retired", true
 		s.revoke(n)
 	case api.ChangeNodeRequest_ACTION_REVOKE:
+		if s.mayHaveALostKey(n) {
+			return reject(Conflict, "the key that is on record for %s is revoked already. If it got another that a restore has forgotten, "+
+				"revoke that once the host has connected, or rotate the fleet's keys", n.Name)
+		}
 		did = "revoked the key of"
 		s.revoke(n)
+		s.endTokensOf(n.Name, true)
 	case api.ChangeNodeRequest_ACTION_LABEL:
 		return s.relabel(by, n, change)
 	case api.ChangeNodeRequest_ACTION_ALLOW_LEAVE:

@@ -76,8 +76,10 @@ func (s *State) mergeLateMemberList(from string, other *api.MemberList) {
 	s.record(from, "brought back revocations or servers that a restore had lost")
 }
 
+// lacksServer reports whether a server has enrolled, or enrolled again, in entries that have been lost.
 func (s *State) lacksServer(n *api.Node) bool {
-	return s.byName[n.Name] == nil && !s.Revoked(n.PublicKey)
+	known := s.byName[n.Name]
+	return (known == nil || !known.Retired && known.KeySerial < n.KeySerial) && !s.Revoked(n.PublicKey)
 }
 
 // Lacks reports whether merging a member list would change anything. A list that earlier keys have signed counts for nothing,

@@ -42,7 +42,7 @@ func (s *State) createToken(by string, t *api.Token) error {
 		return reject(Conflict, "%d tokens are in force already: with --hosts, one token can enrol any number of hosts", maxTokens)
 	}
 	t = proto.CloneOf(t)
-	t.Created = s.data.Now
+	t.Created, t.MadeBy = s.data.Now, by
 	if t.Role == api.Role_ROLE_HOST {
 		t.MaxHosts = cmp.Or(t.MaxHosts, DefaultMaxHosts)
 	}
@@ -57,6 +57,14 @@ func (s *State) createToken(by string, t *api.Token) error {
 		s.record(by, "allowed the hosts that enrol with that token to leave")
 	}
 	return nil
+}
+
+// endTokensOf keeps somebody whose key is revoked from getting another with a token of their own. Those for machines may be in daily
+// use, so they end only if the key may have been stolen.
+func (s *State) endTokensOf(maker string, forMachinesToo bool) {
+	s.data.Tokens = slices.DeleteFunc(s.data.Tokens, func(t *api.Token) bool {
+		return t.MadeBy == maker && t.UsedBy == nil && (forMachinesToo || fleet.IsOperator(t.Role))
+	})
 }
 
 func (s *State) expired(t *api.Token) bool { return s.data.Now.FleetMs-t.Created.FleetMs >= t.TtlMs }

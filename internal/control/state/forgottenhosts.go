@@ -1,0 +1,44 @@
+package state
+
+import (
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// ForgottenHost returns the record for the holder of a certificate, if that is a host which enrolled, or enrolled again, in entries that
+// have been lost, and nothing has taken its place. Otherwise it returns nil.
+func (s *State) ForgottenHost(who *api.Node) *api.Node {
+	// A thief of the fleet's former keys can make any certificate.
+	genuine := who.GetRole() == api.Role_ROLE_HOST && who.Generation == s.data.MemberList.Keys.GetGeneration()
+	if !genuine || s.Revoked(who.PublicKey) || s.revoked.serials.Contains(fleet.KeySerial(who)) || checkNode(who) != nil {
+		return nil
+	}
+	old := s.byName[who.Name]
+	isNew := old == nil && who.Number > 0 && who.Number <= s.data.SpentHostNumbers && s.Host(who.Number) == nil
+	hasNewKey := s.mayHaveALostKey(old) && old.Number == who.Number && old.KeySerial < who.KeySerial
+	if !isNew && !hasNewKey {
+		return nil
+	}
+	return &api.Node{
+		Name: who.Name, Role: who.Role, Region: who.Region, Rack: who.Rack, Address: who.Address, Number: who.Number,
+		Labels: who.Labels, LabelsVersion: who.LabelsVersion, PublicKey: who.PublicKey, KeySerial: who.KeySerial,
+		ExcludedBecause: old.GetExcludedBecause(), Retired: old.GetRetired(),
+	}
+}
+
+// mayHaveALostKey reports whether a host's key on record may have been revoked by an enrolment that a restore has lost.
+func (s *State) mayHaveALostKey(n *api.Node) bool {
+	return n.GetRole() == api.Role_ROLE_HOST && s.Revoked(n.PublicKey) && len(s.data.MemberList.ForgottenSerials) > 0
+}
+
+func (s *State) recoverHost(who *api.Node) {
+	n := s.ForgottenHost(who)
+	if n == nil {
+		return
+	}
+	if s.putNode(n); n.Retired {
+		s.revoke(n)
+		return
+	}
+	s.recordRoutine(n.Name, "is on record again as a host in %s, after a restore had forgotten it", n.Region)
+}
