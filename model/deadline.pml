@@ -14,8 +14,8 @@
  * FENCE is a design that has not been adopted, in which the stores' fence carries the charge (journal/bugs/N1-*.md). It is
  * never late, and is excused from the second rule.
  *
- * That is the rule of a single controller. SLOW_CLOCKS has the rule of several, which give the rollout up if there is no ceiling.
- * They are excused from the second rule then, and their wall clocks may be slow.
+ * That is the rule after an operator's word. SLOW_CLOCKS has that after the stores' word, when a leader gives the rollout up if there is
+ * no ceiling. It is excused from the second rule then, and its wall clock may be slow. Two stores can stand for the controller that stays up.
  *
  * Left out: drift, for which a ceiling that is a tick too high stands in.
  * Defining one of the names in model_test.go's table of flaws breaks a rule.

@@ -17,3 +17,6 @@ A single controller still believes its wall clock, because the stores vouch for 
 **Cost.** F9 widens: a bare majority that reboots together rolls back its running rollouts, even with right clocks. Nothing is barred.
 
 **Test.** `TestNoWallClockProvesThatABareMajorityHasShownNoRollback`. `model/deadline.pml` holds with `SLOW_CLOCKS`, and refutes the old rule, `BELIEVES_THE_WALL_CLOCK`.
+
+**The single controller.** Since [two stores can keep the time](F9-wrong-clock-at-a-restart.md#the-stores-keep-time-too), its ordinary reboot needs no wall clock, and it has the same rule as several.
+If the stores have restarted with it, its running rollouts are now rolled back, and nothing is barred. The test is `TestNoWallClockProvesThatASingleControllerHasShownNoRollback`.

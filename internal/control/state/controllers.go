@@ -9,8 +9,6 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-func (s *State) hasOneController() bool { return s.HasOneController() }
-
 // HasOneController reports whether the member list has exactly one.
 func (s *State) HasOneController() bool {
 	count := 0

@@ -451,13 +451,13 @@ func (s *State) reissueGoal(svc *Service) {
 
 // chargeLostTime counts the time that was lost with entries against a rollout, and reports whether a lost leader may have given it up.
 // If no controller has stayed up, nothing rules that out, since a wall clock may be slow by just the time that was lost. The wall clock
-// is believed only after an operator has accepted a loss, or on a single controller, for which every reboot counts as a loss.
+// is believed only after an operator has accepted a loss.
 func (s *State) chargeLostTime(r *api.Rollout, begin *api.BeginTerm) (outOfTime bool) {
 	if begin.BehindMs != nil {
 		r.LostMs += begin.GetBehindMs()
 		return s.now() >= GiveUpAt(r)
 	}
-	if begin.GetByStores() && !s.hasOneController() {
+	if begin.GetByStores() {
 		return true
 	}
 	byWall := fleet.Millis(s.data.Now.WallUnixMs - r.Accepted.WallUnixMs)
