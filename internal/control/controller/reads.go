@@ -171,8 +171,15 @@ func (control) GetRollout(ctx context.Context, req *api.GetRolloutRequest) (*api
 }
 
 func (control) ListRollouts(ctx context.Context, req *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error) {
-	return read(ctx, func(t *term) (*api.ListRolloutsResponse, uint64, error) {
+	return read(ctx, readRollouts(ctx, req))
+}
+
+func readRollouts(ctx context.Context, req *api.ListRolloutsRequest) func(*term) (*api.ListRolloutsResponse, uint64, error) {
+	return func(t *term) (*api.ListRolloutsResponse, uint64, error) {
 		services, err := servicesNamed(ctx, t, req.Service)
+		if err != nil {
+			return nil, t.state.AbsentSince(req.Service), err
+		}
 		var rollouts []*api.Rollout
 		for _, svc := range services {
 			rollouts = append(rollouts, svc.Rollouts[max(0, len(svc.Rollouts)-limit(req.Limit)):]...)
@@ -181,8 +188,11 @@ func (control) ListRollouts(ctx context.Context, req *api.ListRolloutsRequest) (
 			func(a, b *api.Rollout) int { return cmp.Compare(a.Accepted.FleetMs, b.Accepted.FleetMs) })
 		slices.Reverse(rollouts)
 		list := &api.ListRolloutsResponse{Rollouts: rollouts[:min(len(rollouts), limit(req.Limit))]}
-		return proto.CloneOf(list), restsOn(t, services...), err
-	})
+		if req.Service == "" {
+			services = visibleServices(ctx, t) // To leave one out shows its deletion.
+		}
+		return proto.CloneOf(list), restsOn(t, services...), nil
+	}
 }
 
 func (control) GetCommit(ctx context.Context, req *api.GetCommitRequest) (*api.GetCommitResponse, error) {
