@@ -10,7 +10,7 @@ def scenario():
     if not CONTROL:
         lose(STORES[0]), start(STORES[0])
     stop(STORES[1])
-    restore(lost=False, controllers=CONTROLLERS[:1])
+    restore(lost=False, controllers=CONTROLLERS[:1], flags=['--stores-down', STORES[1]])
     expect('b1', ended=False)
     show('apply', 'service.yaml')
     stopped = ever('NOTHING', 12)
