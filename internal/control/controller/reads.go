@@ -211,7 +211,7 @@ func (control) GetCommit(ctx context.Context, req *api.GetCommitRequest) (*api.G
 				continue
 			}
 			if in.Commit.RevertedWith != "" {
-				in.LandAgain = landAgain(svc.RevertedWith(in.Commit.RevertedWith))
+				in.LandAgain = state.LandAgain(svc.RevertedWith(in.Commit.RevertedWith))
 			}
 			if results := in.Commit.Results; svc.BuildsElsewhere() && len(results) > 0 {
 				in.PublishedBy = results[len(results)-1].Builder
@@ -295,10 +295,8 @@ func inAnyService(services []*state.Service, hostsOf func(*state.Service) *roari
 
 func (control) ListAudit(ctx context.Context, req *api.ListAuditRequest) (*api.ListAuditResponse, error) {
 	return read(ctx, func(t *term) (*api.ListAuditResponse, uint64, error) {
-		audit := t.state.Audit()
-		records := slices.Clone(audit[max(0, len(audit)-limit(req.Limit)):])
-		slices.Reverse(records)
-		return &api.ListAuditResponse{Records: records}, t.state.DecidedIndex(), nil
+		page, err := t.state.AuditPage(req.PageToken, limit(req.Limit))
+		return page, t.state.DecidedIndex(), err
 	})
 }
 

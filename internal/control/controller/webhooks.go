@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
@@ -92,33 +91,11 @@ func (t *term) notification(svc *state.Service, notice *api.Notice) (body []byte
 		if !t.leader.MayShow(svc) {
 			return false
 		}
-		_, rollout, _ := t.state.FindRollout(notice.Rollout)
-		message := &api.Notification{Type: notice.Type, Rollout: rollout}
-		if notice.Dropped > 0 {
-			message.Service, message.Dropped = svc.Name(), notice.Dropped
-		} else if notice.Canary != nil || notice.Incident != nil {
-			message.Service, message.Canary, message.Incident = svc.Name(), notice.Canary, notice.Incident
-		} else if notice.Commit != "" {
-			message.Service, message.Culprit = svc.Name(), svc.CommitByID(notice.Commit)
-			message.LandAgain = landAgain(svc.RevertedWith(notice.Commit))
-		}
-		body, _ = protojson.Marshal(message) // It was parsed, so it is valid.
+		body, _ = protojson.Marshal(svc.Notification(notice)) // It was parsed, so it is valid.
 		pending = slices.Contains(svc.Outbox, notice)
 		return true
 	})
 	return body, pending && t.ctx.Err() == nil
-}
-
-// landAgain returns copies of the commits that a revert has taken out, each followed by those that it merged, oldest first.
-func landAgain(reverted []*api.Commit) (all []*api.Commit) {
-	for _, c := range reverted {
-		c = proto.CloneOf(c)
-		all = append(all, c)
-		for _, merged := range slices.Backward(c.MergedCommits) {
-			all = append(all, merged)
-		}
-	}
-	return all
 }
 
 func (t *term) post(notice *api.Notice, body []byte) error {

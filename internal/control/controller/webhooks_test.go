@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
@@ -178,7 +179,7 @@ func TestAWebhookNamesTheCommitsThatMustLandAgain(t *testing.T) {
 func TestTheAuthorsOfARevertedMergeAreToldToLandAgain(t *testing.T) {
 	merge := &api.Commit{Author: "Bot", MergedCommits: []*api.Commit{{Author: "Bob"}, {Author: "Ann"}}}
 	var authors []string
-	for _, c := range landAgain([]*api.Commit{merge, {Author: "Cat"}}) {
+	for _, c := range state.LandAgain([]*api.Commit{merge, {Author: "Cat"}}) {
 		authors = append(authors, c.Author)
 	}
 	if !slices.Equal(authors, []string{"Bot", "Ann", "Bob", "Cat"}) {

@@ -23,6 +23,8 @@ type client interface {
 	editPullRequest(ctx context.Context, pr *pullRequest, body string, close bool) error
 	// mergeWhenChecksPass may be repeated.
 	mergeWhenChecksPass(ctx context.Context, pr *pullRequest) error
+	// cancelMerge undoes that, if there is anything to undo.
+	cancelMerge(ctx context.Context, pr *pullRequest) error
 	branchHead(ctx context.Context, branch string) (string, error)
 	deleteBranch(ctx context.Context, branch string) error
 }

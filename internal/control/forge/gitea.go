@@ -97,6 +97,13 @@ func (g gitea) mergeWhenChecksPass(ctx context.Context, pr *pullRequest) error {
 	return err
 }
 
+func (g gitea) cancelMerge(ctx context.Context, pr *pullRequest) error {
+	if _, err := g.with(ctx).CancelScheduledAutoMerge(g.owner, g.repo, pr.number); !answered(err, http.StatusNotFound) {
+		return err
+	}
+	return nil // None was scheduled.
+}
+
 func (g gitea) branchHead(ctx context.Context, branch string) (string, error) {
 	found, _, err := g.with(ctx).GetRepoBranch(g.owner, g.repo, branch)
 	if err != nil || found.Commit == nil {

@@ -97,8 +97,26 @@ const enableAutoMerge = `mutation($input: EnablePullRequestAutoMergeInput!) { en
 func (g gitHub) mergeWhenChecksPass(ctx context.Context, pr *pullRequest) error {
 	method := g.src.Forge.AutoMerge
 	input := map[string]string{"pullRequestId": pr.nodeID, "expectedHeadOid": pr.head, "mergeMethod": strings.ToUpper(method)}
-	request, err := g.api.NewRequest(ctx, http.MethodPost, g.graphQL,
-		map[string]any{"query": enableAutoMerge, "variables": map[string]any{"input": input}})
+	err := g.mutate(ctx, enableAutoMerge, input)
+	if err == nil || !strings.Contains(err.Error(), "clean status") {
+		return err
+	}
+	// GitHub refuses to wait when there is nothing left to wait for.
+	_, _, err = g.api.PullRequests.Merge(ctx, g.owner, g.repo, int(pr.number), "", &github.PullRequestOptions{SHA: pr.head, MergeMethod: method})
+	return err
+}
+
+const disableAutoMerge = `mutation($input: DisablePullRequestAutoMergeInput!) { disablePullRequestAutoMerge(input: $input) { clientMutationId } }`
+
+func (g gitHub) cancelMerge(ctx context.Context, pr *pullRequest) error {
+	if !pr.willMerge {
+		return nil
+	}
+	return g.mutate(ctx, disableAutoMerge, map[string]string{"pullRequestId": pr.nodeID})
+}
+
+func (g gitHub) mutate(ctx context.Context, mutation string, input map[string]string) error {
+	request, err := g.api.NewRequest(ctx, http.MethodPost, g.graphQL, map[string]any{"query": mutation, "variables": map[string]any{"input": input}})
 	if err != nil {
 		return err
 	}
@@ -106,12 +124,7 @@ func (g gitHub) mergeWhenChecksPass(ctx context.Context, pr *pullRequest) error 
 	if _, err := g.api.Do(request, &answer); err != nil || len(answer.Errors) == 0 {
 		return err
 	}
-	if message := answer.Errors[0].Message; !strings.Contains(message, "clean status") {
-		return errors.New(message)
-	}
-	// GitHub refuses to wait when there is nothing left to wait for.
-	_, _, err = g.api.PullRequests.Merge(ctx, g.owner, g.repo, int(pr.number), "", &github.PullRequestOptions{SHA: pr.head, MergeMethod: method})
-	return err
+	return errors.New(answer.Errors[0].Message)
 }
 
 func (g gitHub) branchHead(ctx context.Context, branch string) (string, error) {

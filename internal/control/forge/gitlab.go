@@ -29,14 +29,21 @@ var gitLabStates = map[state]gitlab.BuildStateValue{
 }
 
 func (g gitLab) setStatus(ctx context.Context, commit string, s status) error {
-	_, _, err := g.api.Commits.SetCommitStatus(g.project, commit, &gitlab.SetCommitStatusOptions{
-		State: gitLabStates[s.state], Ref: &g.src.Branch, Name: &s.name, Description: &s.description, TargetURL: unlessEmpty(s.link),
-	}, gitlab.WithContext(ctx))
-	// To GitLab a status is a job, which cannot start twice or go back to waiting. It then still shows that the commit is on its way.
-	if !s.state.final() && answered(err, http.StatusBadRequest) && strings.Contains(err.Error(), "Cannot transition status") {
-		return nil
+	set := func(to state) error {
+		_, _, err := g.api.Commits.SetCommitStatus(g.project, commit, &gitlab.SetCommitStatusOptions{
+			State: gitLabStates[to], Ref: &g.src.Branch, Name: &s.name, Description: &s.description, TargetURL: unlessEmpty(s.link),
+		}, gitlab.WithContext(ctx))
+		return err
 	}
-	return err
+	err := set(s.state)
+	if s.state.final() || !answered(err, http.StatusBadRequest) || !strings.Contains(err.Error(), "Cannot transition status") {
+		return err
+	}
+	// To GitLab a status is a job, which cannot start twice or go back to waiting. Only a new job can have the new description.
+	if err := set(cancelled); err != nil {
+		return err
+	}
+	return set(s.state)
 }
 
 func (g gitLab) findPullRequest(ctx context.Context, branch string) (*pullRequest, error) {
@@ -83,6 +90,13 @@ func (g gitLab) mergeWhenChecksPass(ctx context.Context, pr *pullRequest) error 
 		//lint:ignore SA1019 GitLab before 17.11 knows only this name, and would merge at once without it.
 		MergeWhenPipelineSucceeds: new(true),
 	}, gitlab.WithContext(ctx))
+	return err
+}
+
+func (g gitLab) cancelMerge(ctx context.Context, pr *pullRequest) (err error) {
+	if pr.willMerge {
+		_, _, err = g.api.MergeRequests.CancelMergeWhenPipelineSucceeds(g.project, pr.number, gitlab.WithContext(ctx))
+	}
 	return err
 }
 

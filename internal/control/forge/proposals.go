@@ -1,6 +1,7 @@
 package forge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -49,7 +50,7 @@ func (r *Reporter) lookAtProposals(svc *api.ServiceRecord) {
 		}
 		p, frozen := r.proposals[record.Branch], svc.FrozenBecause != ""
 		if p == nil {
-			p = &proposal{service: svc.Spec.Name}
+			p = &proposal{service: svc.Spec.Name, culprit: cmp.Or(record.Reverts...)}
 			if i := slices.IndexFunc(svc.Commits, func(c *api.Commit) bool { return c.Seq == record.CulpritSeq }); i >= 0 {
 				p.culprit = svc.Commits[i].Id
 				p.title = fleet.Line(fleet.ProposalTitle(p.culprit)+fleet.WithoutSkipMarks(svc.Commits[i].Subject), maxTitleBytes)
@@ -86,9 +87,17 @@ func (r *Reporter) follow(ctx context.Context, p *proposal) error {
 	case pr == nil && p.State == api.Proposal_STATE_OPEN: // Somebody has deleted it, or aimed it at another branch.
 		return r.finish(ctx, p, pr)
 	case p.frozen: // An operator has asked that nothing be changed.
-		return nil
+		return r.holdBack(ctx, p, pr)
 	}
 	return r.propose(ctx, p, pr)
+}
+
+// holdBack takes back the request to merge a pull request. The first poll after the thaw makes it again.
+func (r *Reporter) holdBack(ctx context.Context, p *proposal, pr *pullRequest) error {
+	if p.merging = (retry{}); pr == nil || r.Source.Forge.AutoMerge == "" {
+		return nil
+	}
+	return during("keep "+pr.url+" from being merged during the freeze", r.client.cancelMerge(ctx, pr))
 }
 
 // propose sees to it that the pull request is open, says what its revert says, and is merged if the service asks for that.

@@ -57,6 +57,7 @@ type Reporter struct {
 
 	commits   commits
 	proposals map[string]*proposal // by branch
+	deletion  *deletion
 	// site has the failures of the latest calls, whatever they were about.
 	site retry
 	// recordedTrouble is what the log says is wrong.
@@ -126,6 +127,7 @@ func (r *Reporter) Run(ctx context.Context) {
 		next := time.Now().Add(lookEvery)
 		if r.leader.Look(ctx, r.look) == nil {
 			r.work(ctx, next)
+			r.recordWoundUp(ctx)
 		}
 		if time.Since(recorded) >= recordEvery {
 			r.recordProgress(ctx)
@@ -139,11 +141,12 @@ func (r *Reporter) look(svc *api.ServiceRecord, where func(*api.Commit) *api.Get
 	r.recordedTrouble = svc.Forge.GetTrouble()
 	r.commits.look(svc, func(c *api.Commit) status { return statusOf(where(c), r.Source.Forge.Dashboard) })
 	r.lookAtProposals(svc)
+	r.lookAtDeletion(svc)
 }
 
 // work does what is most important, until it is time to look again.
 func (r *Reporter) work(ctx context.Context, until time.Time) {
-	tasks := slices.Concat(r.proposalTasks(), r.statusTasks())
+	tasks := slices.Concat(r.proposalTasks(), r.statusTasks(), r.deletionTasks())
 	defer func() { r.behind.Store(r.commits.behind()) }()
 	slices.SortStableFunc(tasks, func(a, b task) int { return cmp.Or(cmp.Compare(a.priority, b.priority), a.since.Compare(b.since)) })
 	for _, t := range slices.DeleteFunc(tasks, func(t task) bool { return !t.retry.due() }) {

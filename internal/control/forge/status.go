@@ -43,12 +43,14 @@ func (s status) checksum() uint32 {
 // statusOf derives the status that a commit should have. Each change to it costs a call, so it leaves out whatever changes
 // often, such as waves and counts of hosts. The link leads to those.
 func statusOf(where *api.GetCommitResponse, dashboard string) status {
-	s := status{name: "fleetwave/" + where.Service, link: dashboardLink(dashboard, where.Service, where.Commit.Id)}
+	s := status{name: statusName(where.Service), link: dashboardLink(dashboard, where.Service, where.Commit.Id)}
 	if s.state, s.description = describe(where); len(s.description) > maxDescriptionBytes {
 		s.description = fleet.Clip(s.description, maxDescriptionBytes-len("...")) + "..."
 	}
 	return s
 }
+
+func statusName(service string) string { return "fleetwave/" + service }
 
 // dashboardLink is empty if the dashboard's address is.
 func dashboardLink(dashboard, service, commit string) string {

@@ -112,6 +112,7 @@ type service struct {
 	// deposed makes the leader unable to confirm its majority, and logDown unable to record anything.
 	deposed, logDown bool
 	reports          int
+	woundUp          bool
 	stop             func()
 }
 
@@ -191,6 +192,7 @@ func (s *service) Record(ctx context.Context, report *api.ForgeReport) (err erro
 		}
 		s.Forge.Trouble = report.Trouble
 		s.reports++
+		s.woundUp = s.woundUp || report.WoundUp
 		for seq, checksum := range report.Checksums {
 			s.Commits[seq-1].ForgeChecksum = checksum
 		}

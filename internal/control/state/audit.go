@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -27,6 +28,32 @@ func (s *State) Audit() []*api.AuditRecord {
 	all := slices.Concat(s.data.RoutineAudit, s.data.Audit)
 	slices.SortStableFunc(all, func(a, b *api.AuditRecord) int { return cmp.Compare(a.At.GetFleetMs(), b.At.GetFleetMs()) })
 	return all
+}
+
+// AuditPage returns some records, newest first. A page token names a time, and how many of that time's records have yet to be given, so
+// that orders which come between two pages move nothing.
+func (s *State) AuditPage(token string, limit int) (*api.ListAuditResponse, error) {
+	all := s.Audit()
+	firstAt := func(ms int64) int {
+		return sort.Search(len(all), func(i int) bool { return all[i].At.GetFleetMs() >= ms })
+	}
+	end := len(all)
+	if token != "" {
+		var ms int64
+		var left uint16
+		if _, err := fmt.Sscanf(token, "%d-%d", &ms, &left); err != nil {
+			return nil, reject(Invalid, "page_token must be the next_page_token of an earlier answer")
+		}
+		end = min(firstAt(ms)+int(left), firstAt(ms+1))
+	}
+	start := max(0, end-limit)
+	page := &api.ListAuditResponse{Records: all[start:end], Older: uint32(start)}
+	if start > 0 {
+		ms := all[start].At.GetFleetMs()
+		page.NextPageToken = fmt.Sprintf("%d-%d", ms, start-firstAt(ms))
+	}
+	slices.Reverse(page.Records)
+	return page, nil
 }
 
 // carryOutOnRecord sees to it that every order of an operator's is recorded, even one that has no sentence of its own.

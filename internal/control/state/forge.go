@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,9 @@ import (
 
 // ForgeToken returns the secret with which a service calls its forge, or nil.
 func (s *State) ForgeToken(spec *api.Service) *api.Secret {
+	if svc := s.services[spec.Name]; svc != nil && svc.Deleted {
+		return svc.Forge.GetToken()
+	}
 	return fleet.NewestSecret(s.data.Secrets, spec.Name, spec.Source.GetForge().GetTokenSecret())
 }
 
@@ -64,6 +68,7 @@ func withoutForge(src *api.Source) *api.Source {
 func (s *State) applyForge(svc *Service, spec *api.Service) {
 	old, next := svc.Spec.Source.GetForge(), spec.Source.GetForge()
 	if svc.Forge != nil && old.GetUrl() == next.GetUrl() && old.GetProject() == next.GetProject() {
+		svc.Forge.Token = nil
 		return
 	}
 	svc.Forge = nil
@@ -86,4 +91,34 @@ func (s *State) takeForgeReport(svc *Service, report *api.ForgeReport) {
 		}
 	}
 	s.followPullRequest(svc, report.GetProposal())
+	if report.GetWoundUp() && svc.Deleted {
+		svc.Forge = nil
+	} else if report.GetWoundUp() {
+		svc.Forge.Abandoned = nil
+	}
+}
+
+// leaveForge notes what the forge must be told of a service that is being deleted: that its commits are no longer on their way, and that
+// its reverts are no longer wanted. The token is kept until then.
+func (s *State) leaveForge(svc *Service) {
+	if svc.Forge == nil {
+		return
+	}
+	// With a new index, no report from before the deletion counts.
+	left := &api.ForgeRecord{SinceIndex: s.data.Index, Abandoned: svc.Forge.Abandoned, Token: s.ForgeToken(svc.Spec)}
+	for _, c := range svc.CommitsNotYetLive() {
+		if c.ForgeChecksum == 0 && c.Seq >= svc.Forge.FirstSeq {
+			left.Abandoned = append(left.Abandoned, c.Id)
+		}
+	}
+	left.Abandoned = newest(left.Abandoned, maxQueuedCommits)
+	for _, p := range svc.Forge.Proposals {
+		if Unfinished(p) {
+			p.CulpritSeq, p.ObsoleteBecause = 0, cmp.Or(p.ObsoleteBecause, "the service has been deleted")
+			left.Proposals = append(left.Proposals, p)
+		}
+	}
+	if svc.Forge = left; len(left.Abandoned)+len(left.Proposals) == 0 {
+		svc.Forge = nil
+	}
 }

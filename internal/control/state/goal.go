@@ -26,6 +26,7 @@ func (s *State) refresh(svc *Service) {
 	svc.showLine()
 	s.showReverts(svc)
 	svc.showProposals()
+	s.completeNotices(svc)
 	if !svc.MayPrefetch(svc.Commit(svc.Next.GetSeq())) {
 		svc.Next = nil
 	}

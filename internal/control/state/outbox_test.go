@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
@@ -20,6 +21,7 @@ func TestAReceiverIsToldHowManyWebhooksItHasMissedAndCostsNoOtherAny(t *testing.
 	}
 	delivered := map[string]int{}
 	for i := range rollouts {
+		l.Time += 2 * time.Minute
 		shipped(l, fmt.Sprint("v", i%2))
 		if i >= 20 {
 			l.Must(&api.Command{Kind: &api.Command_Notified{Notified: next(slow).Id}})

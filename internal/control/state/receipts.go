@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"hash/crc32"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -15,7 +16,9 @@ import (
 )
 
 const (
-	keptReceipts = 10_000
+	// The newest keptReceipts stay whatever their age. Up to maxReceipts do for keptReceiptsFor, which allows for 5,700 orders a day.
+	keptReceipts, maxReceipts = 10_000, 40_000
+	keptReceiptsFor           = 7 * 24 * time.Hour
 	// maxOrderNameBytes limits the words by which a receipt recalls its order.
 	maxOrderNameBytes = 200
 )
@@ -85,8 +88,16 @@ func (s *State) Answered(cmd *api.Command) (Result, bool) {
 	case r.Rejection != "":
 		err := reject(RejectionKind(r.RejectionKind), "%s (this key's first answer: a new try needs a new key)", r.Rejection)
 		return Result{Err: err}, true
+	case r.Rollout != "" && !s.hasRollout(r.Rollout):
+		return Result{Err: reject(Conflict, "the order with the key %q was carried out long ago, and its rollout %s is no longer on record: "+
+			"to give it again, use a new key", cmd.Key, r.Rollout)}, true
 	}
 	return Result{Rollout: r.Rollout, SecretVersion: r.SecretVersion}, true
+}
+
+func (s *State) hasRollout(id string) bool {
+	_, _, err := s.FindRollout(id)
+	return err == nil
 }
 
 // newReceipt begins an order's receipt, before the order is carried out. It returns nil if the order has no key.
@@ -160,10 +171,14 @@ func (s *State) keepReceipt(r *api.OrderReceipt, result Result) {
 	} else {
 		s.noteAnswer(r)
 	}
+	r.FleetMs = s.data.Now.FleetMs
 	s.receipts[receiptKey{r.By, r.Key}] = r
 	s.data.Receipts = append(s.data.Receipts, r)
-	if len(s.data.Receipts) > keptReceipts {
+	for len(s.data.Receipts) > keptReceipts {
 		oldest := s.data.Receipts[0]
+		if s.now() < fleet.Millis(oldest.FleetMs)+keptReceiptsFor && len(s.data.Receipts) <= maxReceipts {
+			break
+		}
 		delete(s.receipts, receiptKey{oldest.By, oldest.Key})
 		s.data.Receipts = s.data.Receipts[1:]
 	}

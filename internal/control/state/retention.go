@@ -17,8 +17,6 @@ const (
 	// keptGoodReleases is also one more than the number of successes in a row that an operator can undo. See also keptAges.
 	keptGoodReleases = 5
 	keptWithdrawals  = 16
-	// keptNotices is how many webhooks can wait for receivers that are down.
-	keptNotices = 1000
 	// keptBars is how many bars keep their details. Older ones still hold.
 	keptBars = 10_000
 	// keptRecalls is the number of recent rollbacks for which the hosts that missed the deadline can be named.

@@ -201,6 +201,7 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	s.tieSiteSecrets(spec)
 	s.noteFileChanges(svc, cmd.By, spec)
 	s.applyForge(svc, spec)
+	s.readdressNotices(svc, cmd.By, spec.Notify)
 	s.applySettings(svc, cmd, spec.Run)
 	svc.Spec, svc.Deleted = spec, false
 	if svc.Loss != nil {
@@ -208,7 +209,6 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	}
 	svc.forgetMembers()
 	s.regroup(svc, svc.Running())
-	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(spec.Notify, n.Url) })
 	if mayHaveBeenLost {
 		if svc.MayRunUnrecorded = !cmd.Forgotten; cmd.Forgotten {
 			svc.noteLoss(true)
@@ -241,13 +241,15 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	if svc.Running() != nil {
 		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, cmd.By+" deleted the service")
 	}
+	s.leaveForge(svc)
+	s.completeNotices(svc)
 	svc.dropReleases(func(*api.Release) bool { return true })
 	svc.Deleted, svc.Builds, svc.FrozenBecause, svc.Loss = true, nil, "", nil
-	svc.Commits, svc.DroppedHolds, svc.Head, svc.Next, svc.Forge = nil, nil, "", nil, nil
+	svc.Commits, svc.DroppedHolds, svc.Head, svc.Next = nil, nil, "", nil
 	svc.ShippedSeq, svc.ThawedSeq, svc.FloorSeq, svc.FloorSettlesMs, svc.UnreadSinceMs = 0, 0, 0, 0, 0
 	svc.CanaryGroups, svc.CanaryRounds, svc.DoubtedHosts, svc.Incidents = nil, nil, nil, nil
 	svc.setCanaryRuns(nil)
-	svc.Outbox, svc.Changes, svc.Recalls = nil, nil, nil
+	svc.Changes, svc.Recalls = nil, nil
 	s.dropSecrets(func(secret *api.Secret) bool { return secret.Service == svc.Name() })
 	s.record(cmd.By, "deleted service %s%s", svc.Name(), suffix(": ", cmd.GetDeleteService().GetReason()))
 }

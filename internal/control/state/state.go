@@ -234,7 +234,9 @@ func (s *State) changeService(cmd *api.Command) Result {
 	var turnBack bool
 	var err error
 	var running *api.Rollout
-	if before := s.services[cmd.Service]; before != nil {
+	if before := s.services[cmd.Service]; before != nil && before.Deleted && s.windUp(before, cmd) {
+		return Result{}
+	} else if before != nil {
 		running = before.Running()
 	}
 	if spec := cmd.GetApplyService(); spec != nil {
@@ -365,7 +367,7 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_IgnoreHosts:
 		return nil, s.ignoreHosts(svc, kind.IgnoreHosts)
 	case *api.Command_Notified:
-		svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return n.Id == kind.Notified })
+		svc.notified(kind.Notified)
 		return nil, nil
 	}
 	return nil, reject(Invalid, "this controller does not know the command %T: upgrade it", cmd.Kind)

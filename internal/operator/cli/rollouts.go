@@ -334,20 +334,3 @@ func (a *app) steerCommands() []*cobra.Command {
 			"Aborted rollout %s. Its build may be shipped again."),
 	}
 }
-
-func (a *app) auditCommand() *cobra.Command {
-	var limit uint32
-	c := command("audit", "List who ordered what, newest first", a.connected(func(ctx context.Context, _ []string) error {
-		list, err := a.client.ListAudit(ctx, &api.ListAuditRequest{Limit: limit})
-		if err != nil {
-			return err
-		}
-		t := newTable("WHEN", "WHO", "WHAT")
-		for _, record := range list.Records {
-			t.add(when(record.At), record.By, record.What)
-		}
-		return a.showf(list, "%s", t)
-	}))
-	limitFlag(c, &limit, 50)
-	return c
-}

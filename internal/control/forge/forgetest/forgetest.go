@@ -177,7 +177,10 @@ func (f *Forge) serveGitHub() {
 	f.handle("POST /api/graphql", func(c call) (int, any) {
 		input := call{body: c.body["variables"].(object)["input"].(object)}
 		number, _ := strconv.Atoi(input.text("pullRequestId"))
-		if pr := f.PullRequests[number-1]; !f.ChecksPassed && input.text("expectedHeadOid") == f.Head(pr.Branch) {
+		if pr := f.PullRequests[number-1]; strings.Contains(c.text("query"), "disablePullRequestAutoMerge") {
+			pr.AutoMerge = ""
+			return http.StatusOK, object{"data": object{}}
+		} else if !f.ChecksPassed && input.text("expectedHeadOid") == f.Head(pr.Branch) {
 			pr.AutoMerge = strings.ToLower(input.text("mergeMethod"))
 			return http.StatusOK, object{"data": object{}}
 		}
@@ -231,6 +234,10 @@ func (f *Forge) serveGitLab() {
 			c.pr.AutoMerge = "merge"
 		}
 		return http.StatusOK, show(c.pr)
+	})
+	f.handle("POST"+project+"/merge_requests/{number}/cancel_merge_when_pipeline_succeeds", func(c call) (int, any) {
+		c.pr.AutoMerge = ""
+		return http.StatusCreated, object{"status": "success"}
 	})
 	f.handle("GET"+project+"/repository/branches/{branch}", f.showBranch)
 	f.handle("DELETE"+project+"/repository/branches/{branch}", f.deleteBranch)
