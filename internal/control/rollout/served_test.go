@@ -190,3 +190,15 @@ func TestACanaryIsFailingJustAfterItsRunHasFailed(t *testing.T) {
 		t.Error("no host is failing")
 	}
 }
+
+func TestASuccessNamesEveryHostThatAnOrderKeptOutOfItsCount(t *testing.T) {
+	r := newRig(t, 4, nil)
+	r.changeNode("h1", api.ChangeNodeRequest_ACTION_EXCLUDE)
+	r.changeNode("h2", api.ChangeNodeRequest_ACTION_EXCLUDE)
+	v1 := r.ship("v1")
+	r.changeNode("h2", api.ChangeNodeRequest_ACTION_INCLUDE)
+	r.changeNode("h3", api.ChangeNodeRequest_ACTION_EXCLUDE)
+	if e := r.ending(v1); !slices.Equal(e.Excluded, []string{"h1", "h2", "h3"}) || !strings.Contains(e.Reason, "25.0% of all 4") {
+		t.Errorf("the ending is %v", e)
+	}
+}

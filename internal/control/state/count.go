@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -177,15 +176,7 @@ func (s *State) ignoreHosts(svc *Service, encoded []byte) error {
 
 // nameIgnored adds to a success the hosts that the rule ignore_silent kept out of its count.
 func (s *State) nameIgnored(r *api.Rollout, ending *api.Ending) {
-	if ending.Ignored = s.HostNames(Hosts(r.IgnoredHosts)); len(ending.Ignored) == 0 {
-		return
+	if ending.Ignored = s.HostNames(Hosts(r.IgnoredHosts)); len(ending.Ignored) > 0 {
+		ending.Reason += shareWith(r, ending, "the silent hosts that are out of the count", ending.Ignored)
 	}
-	const maxNamed = 5
-	names := strings.Join(ending.Ignored[:min(len(ending.Ignored), maxNamed)], ", ")
-	if len(ending.Ignored) > maxNamed {
-		names += fmt.Sprintf(" and %d more", len(ending.Ignored)-maxNamed)
-	}
-	all := int(r.HostCount) + len(ending.Ignored) + len(ending.Canaries)
-	ending.Reason += fmt.Sprintf("; %.1f%% of all %d, with the silent hosts that are out of the count (%s)",
-		100*float64(ending.HealthyCount)/float64(all), all, names)
 }

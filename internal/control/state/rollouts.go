@@ -221,8 +221,9 @@ func (s *State) newRollout(svc *Service, stage int, by string, release *api.Rele
 		Id: release.Rollout, Service: svc.Name(), Release: release, Previous: svc.StableIn(stage), Policy: svc.Spec.Policy,
 		OrderedBy: by, Accepted: s.data.Now, Stage: stageName, StageIndex: uint32(stage), SettingsRevision: release.SettingsRevision,
 		CountedHosts: fleet.EncodeHosts(counted), HostCount: uint32(counted.GetCardinality()),
-		CanaryHosts:  encodeIfAny(roaring.And(s.outOfCountAsCanaries(svc), s.HostsIn(svc, stage))),
-		IgnoredHosts: encodeIfAny(svc.ignoredAmong(s.countableIn(svc, stage))),
+		CanaryHosts:   encodeIfAny(roaring.And(s.outOfCountAsCanaries(svc), s.HostsIn(svc, stage))),
+		IgnoredHosts:  encodeIfAny(svc.ignoredAmong(s.countableIn(svc, stage))),
+		ExcludedHosts: encodeIfAny(s.excludedIn(svc, stage)),
 	}, nil
 }
 
@@ -400,6 +401,7 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 			100*float64(healthy)/float64(all), all, len(ending.Canaries))
 	}
 	s.nameIgnored(r, ending)
+	s.nameExcluded(svc, r, ending)
 	for _, number := range roaring.AndNot(counted, proven).ToArray() {
 		ending.Missing = append(ending.Missing, &api.MissingHost{
 			Name: s.Host(number).Name, Reason: cmp.Or(success.Reasons[number], "gave no proof of health"),
@@ -476,7 +478,7 @@ func (s *State) endRolledBack(svc *Service, decided *api.Stamp, cause api.Cause,
 func (s *State) end(svc *Service, ending *api.Ending) {
 	r := svc.Running()
 	ending.Ended, ending.Decided = s.data.Now, cmp.Or(ending.Decided, s.data.Now)
-	r.Ending = ending
+	r.Ending, r.ExcludedHosts = ending, nil
 	r.CountedHosts, r.CanaryHosts, r.IgnoredHosts, svc.WaveHosts, svc.UncountedHosts = nil, nil, nil, nil, nil
 	if !TakingTurnsBack(svc.Turns) {
 		svc.Turns = nil
