@@ -254,6 +254,7 @@ func testFidelity(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 		stat -c '%n %a %u:%g %h %Y' private twin
 		test private -ef twin && echo one inode
 		cat link
+		echo it can open its output >/dev/stdout
 		printf '%s ' $(ls -Rb old; cat old/d*/* old/l* old/z*); echo end
 		touch $DATA/file && echo it owns its data
 		test "$(cat $KEY_FILE)" = hunter2-hunter2 && test $KEY = hunter2-hunter2 && echo it has its secrets
@@ -273,7 +274,7 @@ func testFidelity(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 		`data: files, replace: stop-first, health: {command: test -e /tmp/ready, interval: 2s, timeout: 1m}}`)
 	service.runScript(t, layout, "www-data in /srv with argument image file /var/www",
 		"private 640 33:34 2 1000000000", "twin 640 33:34 2 1000000000", "one inode", "mine", "set-uid gives 0", "srv is root's",
-		"it has its secrets", "it owns its data",
+		"it has its secrets", "it owns its data", "it can open its output",
 		`old: d\351j\340 l\351 z\351 old/d\351j\340: caf\351 plain in Latin-1 beside it in Latin-1 in Latin-1 end`)
 
 	_, _, _, program := service.processes()
