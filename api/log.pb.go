@@ -115,6 +115,8 @@ type Command struct {
 	LastGoal *Goal `protobuf:"bytes,581,opt,name=last_goal,json=lastGoal,proto3" json:"last_goal,omitempty"`
 	// With apply_service: the stores have, or may have, builds of this service that the controllers have forgotten.
 	Forgotten bool `protobuf:"varint,582,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// A thaw is refused if it would send a fault out again. A rollback may have been written since the leader asked that.
+	OnlyIfMended bool `protobuf:"varint,769,opt,name=only_if_mended,json=onlyIfMended,proto3" json:"only_if_mended,omitempty"`
 	// The ids of the running rollout's new secrets with which the leader has seen a host healthy.
 	WorkingSecrets []string `protobuf:"bytes,5800,rep,name=working_secrets,json=workingSecrets,proto3" json:"working_secrets,omitempty"`
 	// The leader has seen most of the hosts that report healthy in that rollout's last wave, and each of its new secrets work.
@@ -359,6 +361,13 @@ func (x *Command) GetLastGoal() *Goal {
 func (x *Command) GetForgotten() bool {
 	if x != nil {
 		return x.Forgotten
+	}
+	return false
+}
+
+func (x *Command) GetOnlyIfMended() bool {
+	if x != nil {
+		return x.OnlyIfMended
 	}
 	return false
 }
@@ -1881,10 +1890,12 @@ func (x *StoresAway) GetSinceMs() map[string]int64 {
 
 // The train's choice of a commit.
 type Pick struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Because       string                 `protobuf:"bytes,2,opt,name=because,proto3" json:"because,omitempty"`
-	At            *Stamp                 `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Seq     uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Because string                 `protobuf:"bytes,2,opt,name=because,proto3" json:"because,omitempty"`
+	At      *Stamp                 `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	// For a departure: the build and the settings that the leader decided on. It is refused if an order has changed those since.
+	Cargo         string `protobuf:"bytes,4,opt,name=cargo,proto3" json:"cargo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1938,6 +1949,13 @@ func (x *Pick) GetAt() *Stamp {
 		return x.At
 	}
 	return nil
+}
+
+func (x *Pick) GetCargo() string {
+	if x != nil {
+		return x.Cargo
+	}
+	return ""
 }
 
 // Opens the next wave, or adds hosts to the open one.
@@ -5219,7 +5237,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x97$\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xbe$\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -5241,7 +5259,8 @@ const file_log_proto_rawDesc = "" +
 	"\fgroup_digest\x18\x8cG \x01(\fR\vgroupDigest\x125\n" +
 	"\areceipt\x18\x8dG \x01(\v2\x1a.fleetwave.v1.OrderReceiptR\areceipt\x120\n" +
 	"\tlast_goal\x18\xc5\x04 \x01(\v2\x12.fleetwave.v1.GoalR\blastGoal\x12\x1d\n" +
-	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x12(\n" +
+	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x12%\n" +
+	"\x0eonly_if_mended\x18\x81\x06 \x01(\bR\fonlyIfMended\x12(\n" +
 	"\x0fworking_secrets\x18\xa8- \x03(\tR\x0eworkingSecrets\x12&\n" +
 	"\x0emostly_healthy\x18\xa9- \x01(\bR\rmostlyHealthy\x12$\n" +
 	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\x128\n" +
@@ -5379,11 +5398,12 @@ const file_log_proto_rawDesc = "" +
 	"\bsince_ms\x18\x01 \x03(\v2%.fleetwave.v1.StoresAway.SinceMsEntryR\asinceMs\x1a:\n" +
 	"\fSinceMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"W\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"m\n" +
 	"\x04Pick\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\abecause\x18\x02 \x01(\tR\abecause\x12#\n" +
-	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at\"\x94\x01\n" +
+	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x14\n" +
+	"\x05cargo\x18\x04 \x01(\tR\x05cargo\"\x94\x01\n" +
 	"\bOpenWave\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x12\n" +
 	"\x04wave\x18\x02 \x01(\rR\x04wave\x12\x1b\n" +
