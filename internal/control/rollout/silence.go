@@ -73,3 +73,25 @@ func (t *silenceTracker) mayBeVictim(svc *state.Service, host uint32) bool {
 	}
 	return fleet.Partition(svc.Goal).Of(host).Release.GetRollout() == r.Id
 }
+
+// ignoredSinceRolloutOf returns the hosts of a stage that the rule has taken out of the count since a release succeeded
+// there. It returns nil unless they are more than a success could have lacked.
+func (t *term) ignoredSinceRolloutOf(svc *state.Service, stage int, release *api.Release) *roaring.Bitmap {
+	if svc.IgnoredHosts == nil {
+		return nil
+	}
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if int(r.StageIndex) != stage || r.Release.Sequence != release.Sequence {
+			continue
+		}
+		hosts := roaring.FastAnd(t.state.HostsIn(svc, stage), state.Hosts(svc.IgnoredHosts), t.state.Countable(svc))
+		for _, name := range r.Ending.GetIgnored() {
+			hosts.Remove(t.state.Node(name).GetNumber())
+		}
+		if count(hosts) > fleet.MayBeMissing(int(r.HostCount)) {
+			return hosts
+		}
+		break
+	}
+	return nil
+}

@@ -152,6 +152,9 @@ func (s *service) heldAtGate(svc *state.Service, stage int, w *api.WaitingReleas
 	if shortage := s.train.hostShortageIn(svc, stage-1, true); shortage != "" && svc.Spec.Stages[stage].SoakMs > 0 {
 		return waitf("hosts of stage %s to return or be excluded: %s", before, shortage)
 	}
+	if victims := s.ignoredSinceRolloutOf(svc, stage-1, w.Release); victims != nil && svc.Spec.Stages[stage].SoakMs > 0 {
+		return waitf("hosts of stage %s to return or be excluded: %s fell silent on this build", before, strings.Join(s.someNames(victims), ", "))
+	}
 	incident := s.canaries.heldByIncident(svc)
 	if s.canaries.onlyLaterStageFails() && !metIncident(svc, stage, w.Release) {
 		incident = wait{} // It may be the cure, and so gets one try.
