@@ -95,6 +95,7 @@ func (g gitLab) mergeWhenChecksPass(ctx context.Context, pr *pullRequest) error 
 
 func (g gitLab) cancelMerge(ctx context.Context, pr *pullRequest) (err error) {
 	if pr.willMerge {
+		//lint:ignore SA1019 GitLab before 19.5 knows only this call.
 		_, _, err = g.api.MergeRequests.CancelMergeWhenPipelineSucceeds(g.project, pr.number, gitlab.WithContext(ctx))
 	}
 	return err
