@@ -12,7 +12,7 @@ No shell can wait for the job of another.
 
 ## Fix
 
-Such a job leaves a file until it is waited for or killed. An outer shell fails the build if one is left.
+`apply` refuses such a script, unless it has a `kill`. Then the job leaves a file until it is waited for or killed. An outer shell fails the build if one is left.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Runs the script, and then looks for the failures that it has left unread, as it does if it ends by `exec`. A file that is not empty names one.
 marks=${TMPDIR:-/tmp}/fleetwave-$$-$RANDOM$RANDOM$RANDOM
-"$@" "$marks"
+{ "$@" "$marks" 2>&3 3>&-; } 3>&2 2>/dev/null # Otherwise this shell would add a line if the script is killed.
 status=$?
 shopt -s nullglob
 left=("$marks".*)
@@ -11,4 +11,5 @@ for mark in "${left[@]}"; do
 	fi
 done
 [[ ${#left[@]} == 0 ]] || command -p rm -f "${left[@]}"
+[[ $status != 137 ]] || kill -s KILL $$
 exit "$status"

@@ -56,6 +56,9 @@ func Args(text string, purpose Purpose) ([]string, error) {
 	}
 	c := checker{text: text, searches: map[*syntax.Stmt]bool{}, asked: askedFunctions(file), kills: kills.MatchString(strings.ReplaceAll(text, "kill -0", ""))}
 	c.list(file.Stmts, place{leave: "exit", last: purpose == Verify || len(file.Stmts) == 1})
+	if stmt := abandonsJob(file); stmt != nil && !c.kills {
+		c.refuse(stmt, "no other shell can wait for the jobs of a subshell or a pipeline, so put `wait` inside it")
+	}
 	if c.refusal != nil {
 		return nil, c.refusal
 	}

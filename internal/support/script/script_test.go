@@ -150,10 +150,13 @@ func TestAShortIfEndsABuildWellButNotAVerification(t *testing.T) {
 
 func TestAScriptThatCouldHideAFailureIsRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"true\n./tests &":                `"./tests", on its line 2: it runs in the background`,
-		"{ ./tests; cp a b; } || exit 1": `"./tests", on its line 1: bash goes on`,
-		"echo `echo \\`date\\``":         "inner backquotes",
-		"true\nif true; then":            "is not a bash script: line 2",
+		"true\n./tests &":                       `"./tests", on its line 2: it runs in the background`,
+		"{ ./tests; cp a b; } || exit 1":        `"./tests", on its line 1: bash goes on`,
+		"echo `echo \\`date\\``":                "inner backquotes",
+		"ls | while read t; do $t & done; wait": "`wait` inside it",
+		"f() { ./tests & }; f | cat; wait":      "`wait` inside it",
+		"(./tests &); wait":                     "`wait` inside it",
+		"true\nif true; then":                   "is not a bash script: line 2",
 	} {
 		if _, err := Args(text, Build); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", text, err, want)
@@ -265,8 +268,7 @@ func TestTheChecksNeitherHideAFailureNorMakeOne(t *testing.T) {
 		"{ sleep 0.1; echo a; } & for j in $(jobs -p); do wait $j; done":                    "a end",
 		"sleep 60 & kill $(jobs -p)":                                                        "end",
 		"sleep 60 & jobs -p | xargs kill":                                                   "end",
-		"echo a | while read t; do false & done; wait":                                      "end fails",
-		"f() { false & }; f | cat; wait":                                                    "end fails",
+		"sleep 60 & kill $!; (false &); wait":                                               "end fails",
 		"f() { true & wait; }; f | cat":                                                     "end",
 		"server=$(sleep 60 >&- & echo $!); kill $server":                                    "end",
 		`set +e +o pipefail; f() { false | cat; [ "${PIPESTATUS[0]}" = 0 ] || exit 1; }; f`: fails,

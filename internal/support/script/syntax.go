@@ -299,3 +299,40 @@ func echoesEscapes(file *syntax.File) (found bool) {
 	})
 	return found
 }
+
+// abandonsJob returns a statement that starts a job in a subshell, and does not wait for it there, or nil.
+func abandonsJob(file *syntax.File) (found *syntax.Stmt) {
+	var starters, waiters []string // functions
+	look := func(within syntax.Node) (starts, waits bool) {
+		syntax.Walk(within, func(node syntax.Node) bool {
+			if stmt, ok := node.(*syntax.Stmt); ok {
+				starts = starts || stmt.Background || calls(stmt, starters...)
+				waits = waits || calls(stmt, "wait", "trap") || calls(stmt, waiters...)
+			}
+			return true
+		})
+		return starts, waits
+	}
+	syntax.Walk(file, func(node syntax.Node) bool {
+		if function, ok := node.(*syntax.FuncDecl); ok && function.Name != nil {
+			if starts, waits := look(function.Body); waits {
+				waiters = append(waiters, function.Name.Value)
+			} else if starts {
+				starters = append(starters, function.Name.Value)
+			}
+		}
+		stmt, ok := node.(*syntax.Stmt)
+		if !ok {
+			return true
+		}
+		for _, member := range pipeline(stmt) {
+			if _, isSubshell := member.Cmd.(*syntax.Subshell); member.Cmd != nil && (isSubshell || member != stmt) {
+				if starts, waits := look(&syntax.Stmt{Cmd: member.Cmd}); starts && !waits && found == nil {
+					found = member
+				}
+			}
+		}
+		return true
+	})
+	return found
+}
