@@ -108,13 +108,22 @@ func (r *record) onlyOrderedSettingsRollOut() {
 					applied, asked = true, asked || request.RollOut
 				}
 			case *api.SetSecretRequest:
-				asked = asked || request.Service == o.Service && request.RollOut && maps.Equal(env, o.Previous.GetRun().GetEnv())
+				asked = asked || request.Service == o.Service && (request.RollOut || r.hadItsSecretsBefore(o)) && maps.Equal(env, o.Previous.GetRun().GetEnv())
 			}
 		}
 		if !applied || !asked || o.bringsABuild() {
 			r.violation("P8", "rollout %s was started for settings, but changes the build, or every order for those was refused or held", o.Id)
 		}
 	}
+}
+
+// hadItsSecretsBefore reports whether a build has taken a rollout's secrets to hosts already. That ends their hold.
+func (r *record) hadItsSecretsBefore(o *rollout) bool {
+	sameVersion := func(a, b *api.SecretRef) bool { return a.GetId() == b.GetId() && a.GetVersion() == b.GetVersion() }
+	return slices.ContainsFunc(r.rolloutsOf(o.Service), func(earlier *rollout) bool {
+		return earlier.Release.GetSequence() < o.Release.GetSequence() && !earlier.SettingsOnly && len(earlier.Waves) > 0 &&
+			maps.EqualFunc(earlier.Release.GetRun().GetSecrets(), o.Release.GetRun().GetSecrets(), sameVersion)
+	}) && len(o.Release.GetRun().GetSecrets()) > 0
 }
 
 // withdrawnWithARepeat reports whether a success was withdrawn by the same entry as a later success of the same release.
