@@ -109,7 +109,7 @@ func (s *State) buildStored(svc *Service, stored *api.BuildStored) error {
 
 // checkNoLastCopy refuses to let a store go if no other is known to have one of its builds.
 func (s *State) checkNoLastCopy(n *api.Node) error {
-	if n.Role != api.Role_ROLE_STORE {
+	if n.Role != api.Role_ROLE_STORE || s.Revoked(n.PublicKey) { // The leader names a revoked one until it has hung up on it.
 		return nil
 	}
 	for _, svc := range s.Services() {
