@@ -128,18 +128,6 @@ func TestEveryCommitNeedsTheRoot(t *testing.T) {
 	}
 }
 
-func TestPathsThatCoverNoFileIgnoreNoCommit(t *testing.T) {
-	w := newRevertWorld(t)
-	w.change("b.txt", "first")
-	w.report()
-	for path, want := range map[string]bool{"b.txt": true, "misspelt": false} {
-		w.service.Source.Paths = []string{path}
-		if w.change("c.txt", path); w.report().Ignored != want {
-			t.Errorf("under %s it is ignored: %t", path, !want)
-		}
-	}
-}
-
 func TestAnOutputThatLinksToAFileKeepsItsName(t *testing.T) {
 	c := checkout{dir: t.TempDir(), account: self()}
 	if err := c.account.run(t.Context(), c.dir, nil, nil, "sh", "-c", "echo x >server-1.2; ln -s server-1.2 server"); err != nil {

@@ -48,7 +48,6 @@ type watcher struct {
 	polling  atomic.Pointer[time.Time] // when the running poll began
 	frozen   atomic.Bool               // whether the service was frozen when it was last listed
 	doubt    doubt                     // only polls use it
-	covered  string                    // a file that source.paths was last found to cover; only polls use it
 	askedFor sync.Map                  // the ids of the dropped commits that the repository has been asked for
 	nudged   chan struct{}
 	stop     context.CancelFunc
@@ -269,11 +268,7 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 			if err != nil {
 				return err
 			}
-			if len(changed) == 0 { // Paths that cover nothing are misspelt, or the files have moved.
-				if c.Ignored, err = w.coversAnyFile(ctx, m, c.Id); err != nil {
-					return err
-				}
-			}
+			c.Ignored = len(changed) == 0
 		}
 		if len(w.source.InOrder) > 0 && before != "" {
 			changed, err := m.changedFiles(ctx, w.source.InOrder, before, c.Id)
@@ -301,22 +296,4 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 		req = &api.ObserveCommitsRequest{Service: service, After: before}
 	}
 	return nil
-}
-
-// coversAnyFile reports whether a commit has a file under source.paths.
-func (w *watcher) coversAnyFile(ctx context.Context, m *mirror, id string) (bool, error) {
-	if w.covered != "" {
-		if there, err := m.ask(ctx, "rev-parse", "--quiet", "--verify", id+":"+w.covered); there || err != nil {
-			return there, err
-		}
-	}
-	empty, err := m.git(ctx, "hash-object", "-t", "tree", "/dev/null")
-	if err != nil {
-		return false, err
-	}
-	files, err := m.changedFiles(ctx, w.source.Paths, empty, id)
-	if len(files) > 0 {
-		w.covered = strings.Clone(files[0])
-	}
-	return len(files) > 0, err
 }

@@ -313,7 +313,6 @@ func TestACommitOutsideThePathsIsIgnoredIfItCopiesBothAProposalsTitleAndAReverts
 func TestOnlyCommitsOutsideThePathsAreIgnored(t *testing.T) {
 	w := newRevertWorld(t)
 	w.service.Source.Paths = []string{"**.{py,html}", "lib/src", "!old*", "older.py"}
-	w.change("index.html", "covered")
 	w.report()
 	os.Mkdir(filepath.Join(w.repo, "app"), 0o755)
 	for file, want := range map[string]bool{"app/a.py": false, "app/a.js": true, "old.py": true, "older.py": false} {

@@ -10,14 +10,6 @@ With `apps` for `app`, nothing shipped, and `where --wait` exited with 0.
 
 Only the syntax of `paths` was checked.
 
-## Fix
+## What was tried
 
-No commit is ignored while `paths` covers none of its files. One entry that matches nothing, beside others that do, cannot be told from one for a file that is yet to come.
-
-## Cost
-
-One listing of the tree for each watcher, and then one call of git for each ignored commit.
-
-## Test
-
-`TestPathsThatCoverNoFileIgnoreNoCommit` in internal/builder.
+To ignore no commit while `paths` covers no file. That was undone: the check `paths` holds that such commits are ignored until `paths` is corrected, and nobody was told of the mistake.

@@ -227,6 +227,7 @@ func TestASearchMayFindNothingButAFailureIsNoAnswer(t *testing.T) {
 		`if [ -n "$(false)" ]; then exit 1; fi`:                      fails,
 		`if [ -n "$(false | grep FAILED)" ]; then exit 1; fi`:        fails,
 		`[ -n "$(false)" ] && exit 1`:                                fails,
+		`if [ -n "$(false; cat /nowhere)" ]; then exit 1; fi`:        fails,
 		`[ -n "$(true)" ] && exit 1`:                                 "end",
 		`if [ -n "$(echo a)" ]; then echo yes; fi`:                   "yes end",
 		`if [ -n "$(false || true)" ]; then exit 1; fi`:              "end",

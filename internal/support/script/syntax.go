@@ -279,7 +279,10 @@ func pipeline(stmt *syntax.Stmt) []*syntax.Stmt {
 // isProbe reports whether a substitution asks for something that may well not be there: it begins with a command that looks things up,
 // or with one whose errors it discards.
 func (s substitution) isProbe() bool {
-	first := pipeline(s.stmts[len(s.stmts)-1])[0]
+	if len(s.stmts) > 1 {
+		return false
+	}
+	first := pipeline(s.stmts[0])[0]
 	discardsErrors := func(r *syntax.Redirect) bool { return r.N != nil && r.N.Value == "2" && r.Word.Lit() == "/dev/null" }
 	return slices.ContainsFunc(first.Redirs, discardsErrors) ||
 		calls(first, "command", "which", "type", "ls", "cat", "find", "stat", "readlink", "pgrep", "pidof", "printenv", "getent", "id", "git", "diff", "cmp")
