@@ -18,7 +18,7 @@ Histories still shrink to fit 256 MiB, and keys still rotate only 29 times, whic
 
 ## Cost
 
-Up to four times as many receipts in the state.
+Up to four times as many receipts in the state. With 40,000 in place of 10,000, `BenchmarkWithAFullHistory` decides a tick in 8.3 ms and not 5.8, and decides and applies an order in 34 ms and not 20. Each is one short run, on four cores of a busy machine.
 
 ## Tests
 
