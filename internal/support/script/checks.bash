@@ -60,7 +60,7 @@ fleetwave_expand() {
 }
 
 fleetwave_mark() {
-	{ [[ $fleetwave_options != *e* ]] || echo "a substitution has failed"; } >|"$fleetwave_marks.${fleetwave_shells[$1]}.$1" || builtin kill $$
+	{ [[ $fleetwave_options != *e* || $2 == false ]] || echo "a substitution has failed"; } >|"$fleetwave_marks.${fleetwave_shells[$1]}.$1" || builtin kill $$
 }
 
 fleetwave_expanded() {
@@ -112,8 +112,11 @@ fleetwave_wait() {
 wait() {
 	local job status=0
 	if [[ ${1-} == -* ]]; then
-		builtin wait "$@"
-		return
+		builtin wait "$@" || status=$?
+		for job in "${!fleetwave_jobs[@]}"; do
+			builtin kill -0 "$job" 2>/dev/null || command -p rm -f "$fleetwave_marks.$job.job"
+		done
+		return "$status"
 	elif [[ $# == 0 ]]; then
 		for job in "${!fleetwave_jobs[@]}"; do
 			[[ ${fleetwave_jobs[job]} != "$BASHPID" ]] || { fleetwave_forget "$job" && fleetwave_wait "$job"; } || status=$?
@@ -127,11 +130,26 @@ wait() {
 	return "$status"
 }
 
+# In a script that kills some jobs, one that is left may be a server, which would never end.
+fleetwave_patience=60
+
+fleetwave_ends_soon() {
+	local deadline=$((SECONDS + fleetwave_patience))
+	while "$fleetwave_kills" && builtin kill -0 "$1" 2>/dev/null; do
+		if ((SECONDS >= deadline)); then
+			echo 'fleetwave: the script has left a job running: `wait` for it, or `kill` it' >&2
+			return 1
+		fi
+		command -p sleep 0.1
+	done
+}
+
 # Ends the script. A job that is still running is left alone only if a trap may kill it, or something unseen may have tried to.
 fleetwave_end() {
 	local job status=$?
 	for job in "${!fleetwave_jobs[@]}"; do
-		[[ $- != *e* ]] || { [[ $fleetwave_kills_at_exit$fleetwave_kills_unseen == *true* ]] && builtin kill -0 "$job" 2>/dev/null; } || fleetwave_wait "$job" || status=$?
+		[[ $- != *e* ]] || { [[ $fleetwave_kills_at_exit$fleetwave_kills_unseen == *true* ]] && builtin kill -0 "$job" 2>/dev/null; } ||
+			{ fleetwave_ends_soon "$job" && fleetwave_wait "$job"; } || status=$?
 	done
 	return "$status"
 }

@@ -65,8 +65,8 @@ func Args(text string, purpose Purpose) ([]string, error) {
 	if c.hasJobs {
 		c.insert(uint(len(text)), "\nfleetwave_end")
 	}
-	prelude := fmt.Sprintf(`eval "$1"; fleetwave_marks=$2; shift 2; fleetwave_kills_at_exit=%t fleetwave_kills_unseen=%t; `,
-		c.kills && traps.MatchString(text), killsUnseen(file))
+	prelude := fmt.Sprintf(`eval "$1"; fleetwave_marks=$2; shift 2; fleetwave_kills=%t fleetwave_kills_at_exit=%t fleetwave_kills_unseen=%t; `,
+		c.kills, c.kills && traps.MatchString(text), killsUnseen(file))
 	if exportsFunctions.MatchString(text) {
 		prelude += "fleetwave_export; "
 	}
@@ -107,10 +107,6 @@ func (p place) condition() place {
 func (p place) answerIn(members []*syntax.Stmt) int {
 	for i := len(members) - 1; i > 0; i-- {
 		if p.asked && !calls(members[i], "tee", "cat", "head", "tail", "sed") || p.tested && !p.ignored && answers(members[i]) {
-			// What only passes on a grep's lines has no answer of its own.
-			if first := slices.IndexFunc(members[1:i], answers); first >= 0 && !answers(members[i]) {
-				return first + 1
-			}
 			return i
 		}
 	}
@@ -258,12 +254,14 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 		if mustAnswer && s.isProbe() {
 			continue
 		}
-		for _, member := range pipeline(s.stmts[len(s.stmts)-1]) {
+		for _, member := range pipeline(s.steps()[len(s.steps())-1]) {
 			c.searches[member] = isTest(stmt) && isGrep(member)
 		}
 		c.insert(start(s.stmts[0]), beforeWriter)
 		c.list(s.stmts, place{leave: "exit", lax: true})
-		c.insert(s.end, fmt.Sprintf("%s || fleetwave_mark %d", afterWriter, number))
+		// A <(...) that outlives its command has lost its reader.
+		countsUnread := !s.writes && (!p.tested || p.asserted)
+		c.insert(s.end, fmt.Sprintf("%s || fleetwave_mark %d %t", afterWriter, number, countsUnread))
 	}
 	c.command(stmt, p)
 	c.insert(end(stmt), fmt.Sprintf(`; fleetwave_expanded %d %d %t "$_"; }`, number, stmt.Pos().Line(), mustAnswer))

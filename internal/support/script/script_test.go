@@ -260,7 +260,7 @@ func TestKillingOneJobExcusesNoOther(t *testing.T) {
 func TestTheChecksNeitherHideAFailureNorMakeOne(t *testing.T) {
 	for text, want := range map[string]string{
 		`if grep -q FAILED <<<"$(bad)"; then exit 1; fi`:                                    fails,
-		`grep -q FAILED <(bad) || passed=yes`:                                               fails,
+		`grep FAILED <(bad) >/dev/null || passed=yes`:                                       fails,
 		`if grep -q FAILED <<<"$(echo fine)"; then exit 1; fi`:                              "end",
 		`if ! out=$(bad); then echo $out; fi`:                                               "FAILED end",
 		"if bad | grep FAILED | head -1 >/dev/null; then exit 1; fi":                        fails,
@@ -292,5 +292,28 @@ func TestTheChecksNeitherHideAFailureNorMakeOne(t *testing.T) {
 	}
 	if got := run(t, "tee >(cat) </dev/null", Build); !strings.Contains(got, "wait $!") {
 		t.Errorf("a writer that nothing waits for gave %q", got)
+	}
+}
+
+func TestSoundScriptsDoWhatTheyDid(t *testing.T) {
+	bySh, _ := exec.Command("sh", "-c", `echo "a\tb"`).Output()
+	echoed := strings.Join(strings.Fields(string(bySh)), " ") + " end"
+	for text, want := range map[string]string{
+		`export T="a\tb"; echo "$T"`:                                                                  echoed,
+		`for l in 'a\tb'; do echo "$l"; done`:                                                         echoed,
+		`put() { echo "$1"; }; put "a\tb"`:                                                            echoed,
+		`printf '%s\n' "$(echo "a\tb")"`:                                                              echoed,
+		"if ! echo x | grep x | cmp -s - /dev/null; then echo differs; fi":                            "differs end",
+		"(sleep 0.1 & wait -n || true)":                                                               "end",
+		"read v < <(echo 1; sleep 0.1; false) || true; wait":                                          "end",
+		`if [ -n "$(cd / && grep TODO dev/null)" ]; then exit 1; fi`:                                  "end",
+		`if [ -n "$(cd / && ls no-such)" ]; then exit 1; fi`:                                          "end",
+		`if [ -n "$(false && grep TODO /dev/null)" ]; then exit 1; fi`:                                fails,
+		`if [ $(expr 4 % 2) = 0 ]; then echo even; fi`:                                                "even end",
+		"fleetwave_patience=0; sleep 60 & x=$!; tail -f /dev/null --pid $$ >/dev/null 2>&1 & kill $x": "end fails",
+	} {
+		if got := run(t, text+"\necho end", Build); got != want {
+			t.Errorf("%q gave %q, want %q", text, got, want)
+		}
 	}
 }

@@ -129,22 +129,23 @@ func needsNoCheck(stmt *syntax.Stmt) bool {
 type substitution struct {
 	stmts []*syntax.Stmt
 	end   uint
-	reads bool // it is >(...)
+	// It reads if it is >(...), and writes if it is <(...).
+	reads, writes bool
 }
 
 // substitutions returns those in a statement's own words that run a command.
 func substitutions(stmt *syntax.Stmt) (found []substitution) {
-	add := func(stmts []*syntax.Stmt, closing syntax.Pos, reads bool) {
+	add := func(stmts []*syntax.Stmt, closing syntax.Pos, reads, writes bool) {
 		if slices.ContainsFunc(stmts, func(s *syntax.Stmt) bool { return s.Cmd != nil && !listsJobs(s) }) {
-			found = append(found, substitution{stmts, closing.Offset(), reads})
+			found = append(found, substitution{stmts, closing.Offset(), reads, writes})
 		}
 	}
 	syntax.Walk(stmt, func(node syntax.Node) bool {
 		switch node := node.(type) {
 		case *syntax.CmdSubst:
-			add(node.Stmts, node.Right, false)
+			add(node.Stmts, node.Right, false, false)
 		case *syntax.ProcSubst:
-			add(node.Stmts, node.Rparen, node.Op == syntax.CmdOut)
+			add(node.Stmts, node.Rparen, node.Op == syntax.CmdOut, node.Op == syntax.CmdIn)
 		case *syntax.Stmt:
 			return node == stmt
 		}
@@ -276,30 +277,57 @@ func pipeline(stmt *syntax.Stmt) []*syntax.Stmt {
 	return []*syntax.Stmt{stmt}
 }
 
+// steps returns a substitution's statements, with those that && joins one by one.
+func (s substitution) steps() (steps []*syntax.Stmt) {
+	for _, stmt := range s.stmts {
+		if and := binary(stmt, syntax.AndStmt); and != nil {
+			steps = append(steps, substitution{stmts: []*syntax.Stmt{and.X, and.Y}}.steps()...)
+		} else {
+			steps = append(steps, stmt)
+		}
+	}
+	return steps
+}
+
 // isProbe reports whether a substitution asks for something that may well not be there: it begins with a command that looks things up,
 // or with one whose errors it discards.
 func (s substitution) isProbe() bool {
-	if len(s.stmts) > 1 {
+	steps := slices.DeleteFunc(s.steps(), func(step *syntax.Stmt) bool { return calls(step, "cd") })
+	if len(steps) != 1 {
 		return false
 	}
-	first := pipeline(s.stmts[0])[0]
+	first := pipeline(steps[0])[0]
 	discardsErrors := func(r *syntax.Redirect) bool { return r.N != nil && r.N.Value == "2" && r.Word.Lit() == "/dev/null" }
 	return slices.ContainsFunc(first.Redirs, discardsErrors) ||
-		calls(first, "command", "which", "type", "ls", "cat", "find", "stat", "readlink", "pgrep", "pidof", "printenv", "getent", "id", "git", "diff", "cmp")
+		calls(first, "command", "which", "type", "ls", "cat", "find", "stat", "readlink", "pgrep", "pidof", "printenv", "getent", "id", "git", "diff", "cmp", "expr", "pwd")
 }
 
 // listsJobs reports whether a statement begins with `jobs`, which would find none in a further subshell.
 func listsJobs(stmt *syntax.Stmt) bool { return calls(pipeline(stmt)[0], "jobs") }
 
-var escape = regexp.MustCompile(`\\[0abcefnrtv]`)
+var escape = regexp.MustCompile(`\\[0abcefnrtv\\]`)
 
-// echoesEscapes reports whether a script may have been written for an `echo` that turns \n into a line break.
+// echoesEscapes reports whether a script may have been written for an `echo` that turns \n into a line break. Any escape may reach
+// one, unless bash or the command that is given it expands it.
 func echoesEscapes(file *syntax.File) (found bool) {
-	syntax.Walk(file, func(node syntax.Node) bool {
-		stmt, ok := node.(*syntax.Stmt)
-		found = found || ok && (calls(stmt, "echo") || isAssignment(stmt) && len(substitutions(stmt)) == 0) && mentions(stmt, escape)
-		return true
-	})
+	var look func(within syntax.Node, expanded bool)
+	look = func(within syntax.Node, expanded bool) {
+		syntax.Walk(within, func(node syntax.Node) bool {
+			switch part := node.(type) {
+			case *syntax.Stmt:
+				if node != within {
+					look(part, isGrep(part) || calls(part, "printf", "sed", "tr", "awk", "find", "jq"))
+					return false
+				}
+			case *syntax.Lit:
+				found = found || !expanded && escape.MatchString(part.Value)
+			case *syntax.SglQuoted:
+				found = found || !expanded && !part.Dollar && escape.MatchString(part.Value)
+			}
+			return true
+		})
+	}
+	look(file, false)
 	return found
 }
 

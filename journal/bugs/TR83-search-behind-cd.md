@@ -1,0 +1,23 @@
+# TR83. A search behind `cd dir &&` fails if it finds nothing
+
+Found by a tester (a model), in "gate-fixes".
+
+## How it showed
+
+`if [ -n "$(cd dir && grep TODO f)" ]` failed a sound build.
+
+## Cause
+
+TR63's second fix did not look behind `&&`.
+
+## Fix
+
+It does, and `expr` may answer 0. A function that only greps still needs `|| true`, as the log says.
+
+## Cost
+
+None.
+
+## Test
+
+`TestSoundScriptsDoWhatTheyDid` in internal/support/script.
