@@ -63,6 +63,9 @@ fleetwave_mark() {
 	{ [[ $fleetwave_options != *e* || $2 == false ]] || echo "a substitution has failed"; } >|"$fleetwave_marks.${fleetwave_shells[$1]}.$1" || builtin kill $$
 }
 
+# Tells the outer shell that a <(...) is running or, without an argument, that it has ended and left any mark.
+fleetwave_running() { printf %s "${1-}" >|"$fleetwave_marks.running.$BASHPID"; } 2>/dev/null
+
 fleetwave_expanded() {
 	local status=$? mark=$fleetwave_marks.$BASHPID.$1
 	[[ -e $mark ]] || return "$status"
@@ -114,7 +117,10 @@ wait() {
 	if [[ ${1-} == -* ]]; then
 		builtin wait "$@" || status=$?
 		for job in "${!fleetwave_jobs[@]}"; do
-			builtin kill -0 "$job" 2>/dev/null || command -p rm -f "$fleetwave_marks.$job.job"
+			if [[ -e $fleetwave_marks.$job.job ]] && ! builtin kill -0 "$job" 2>/dev/null; then
+				command -p rm -f "$fleetwave_marks.$job.job"
+				break # It has told how one job ended.
+			fi
 		done
 		return "$status"
 	elif [[ $# == 0 ]]; then

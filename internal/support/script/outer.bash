@@ -3,6 +3,14 @@ marks=${TMPDIR:-/tmp}/fleetwave-$$-$RANDOM$RANDOM$RANDOM
 { "$@" "$marks" 2>&3 3>&-; } 3>&2 2>/dev/null # Otherwise this shell would add a line if the script is killed.
 status=$?
 shopt -s nullglob
+# A <(...) may fail after its reader has finished. One such as `tail -f` never ends, so the wait is bounded.
+SECONDS=0
+for mark in "$marks".running.*; do
+	while [[ $status == 0 && -s $mark && $SECONDS -lt 10 ]] && kill -0 "${mark##*.}" 2>/dev/null; do
+		command -p sleep 0.05
+	done
+	: >"$mark"
+done
 left=("$marks".*)
 for mark in "${left[@]}"; do
 	if [[ $status == 0 && -s $mark && ! ($mark == *.job && -e $marks.killed) ]]; then

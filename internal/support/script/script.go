@@ -257,11 +257,14 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 		for _, member := range pipeline(s.steps()[len(s.steps())-1]) {
 			c.searches[member] = isTest(stmt) && isGrep(member)
 		}
-		c.insert(start(s.stmts[0]), beforeWriter)
+		before, after := beforeWriter, ""
+		if s.writes { // It may outlive its command.
+			before, after = strings.Replace(before, ";", "; fleetwave_running yes;", 1), "; fleetwave_running"
+		}
+		c.insert(start(s.stmts[0]), before)
 		c.list(s.stmts, place{leave: "exit", lax: true})
-		// A <(...) that outlives its command has lost its reader.
-		countsUnread := !s.writes && (!p.tested || p.asserted)
-		c.insert(s.end, fmt.Sprintf("%s || fleetwave_mark %d %t", afterWriter, number, countsUnread))
+		countsUnread := !p.tested || p.asserted || mustAnswer
+		c.insert(s.end, fmt.Sprintf("%s || fleetwave_mark %d %t%s", afterWriter, number, countsUnread, after))
 	}
 	c.command(stmt, p)
 	c.insert(end(stmt), fmt.Sprintf(`; fleetwave_expanded %d %d %t "$_"; }`, number, stmt.Pos().Line(), mustAnswer))
