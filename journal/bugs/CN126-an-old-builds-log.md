@@ -6,7 +6,7 @@
 
 **Cause.** A rebuild's log replaces the earlier one, and the nearest store was believed.
 
-**Fix.** The reader asks every store how long ago it wrote to the log, and reads the newest. Ages need no common clock. Naming logs by attempt would have hidden them from the command of 0.3.0.
+**Fix.** The reader asks every store when the build of its log began, and reads the newest. The first try went by the last write: see [BY40](BY40-a-paused-store-gave-the-old-log.md). Naming logs by attempt would have hidden them from the command of 0.3.0.
 
 **What remains.** If the only store with the newer log does not answer, the older is printed.
 

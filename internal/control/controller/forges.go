@@ -11,6 +11,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/forge"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -66,7 +67,7 @@ func (t *term) updateForgeWorker(svc *state.Service, budgets map[forgeAccount]*f
 			return nil
 		}
 	}
-	if svc.Forge == nil || !t.leader.MayShow(svc) {
+	if svc.ForgeToTell() == nil || !t.leader.MayShow(svc) {
 		return nil
 	}
 
@@ -79,7 +80,7 @@ func (t *term) updateForgeWorker(svc *state.Service, budgets map[forgeAccount]*f
 	budgets[account] = cmp.Or(budgets[account], &forge.Budget{})
 	w := &forgeWorker{term: t, svc: svc, tokenID: secret.Id, stopped: make(chan struct{})}
 	w.reporter, err = forge.NewReporter(w, forge.Config{
-		Source: svc.Spec.Source, SinceIndex: svc.Forge.SinceIndex, Token: account.token, Budget: budgets[account], Transport: http.DefaultTransport,
+		Source: svc.Spec.Source, SinceIndex: svc.ForgeToTell().SinceIndex, Token: account.token, Budget: budgets[account], Transport: http.DefaultTransport,
 	})
 	if err != nil {
 		t.Log.Error("cannot use the forge", "service", svc.Name(), "err", err)
@@ -97,7 +98,7 @@ func (t *term) updateForgeWorker(svc *state.Service, budgets map[forgeAccount]*f
 
 // current reports whether the service still has the forge and the token that the worker began with. The caller holds the lock.
 func (w *forgeWorker) current() bool {
-	return w.svc.Forge.GetSinceIndex() == w.reporter.SinceIndex && proto.Equal(w.svc.Spec.Source, w.reporter.Source) &&
+	return w.svc.ForgeToTell().GetSinceIndex() == w.reporter.SinceIndex && proto.Equal(w.svc.Spec.Source, w.reporter.Source) &&
 		w.state.ForgeToken(w.svc.Spec).GetId() == w.tokenID
 }
 
@@ -109,8 +110,9 @@ func (w *forgeWorker) Look(ctx context.Context, look func(*api.ServiceRecord, fu
 		} else if !w.leader.MayShow(w.svc) {
 			return false
 		}
-		now := w.machine.now()
-		look(w.svc.ServiceRecord, func(c *api.Commit) *api.GetCommitResponse { return w.leader.Stage(now, w.svc, c) })
+		now, record := w.machine.now(), fleet.ShallowCopy(w.svc.ServiceRecord)
+		record.Forge = w.svc.ForgeToTell()
+		look(record, func(c *api.Commit) *api.GetCommitResponse { return w.leader.Stage(now, w.svc, c) })
 		return true
 	})
 }

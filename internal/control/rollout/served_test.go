@@ -54,6 +54,9 @@ func TestNoReportTakesARollbackForDoneWhileAHostServesItsBuild(t *testing.T) {
 		if bad := r.whereIs("bad"); bad.LiveHosts != 1 || bad.Returning.GetCount() != 1 {
 			t.Errorf("where says %v", bad)
 		}
+		if good := r.whereIs("good"); good.Returning != nil {
+			t.Errorf("of a commit that stays live, where says %v", good)
+		}
 		if got := r.reportOn(late); got.ServingBuild != statetest.BuildID("bad") {
 			t.Errorf("the host is shown as %v", got)
 		}

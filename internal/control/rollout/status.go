@@ -304,7 +304,7 @@ func (s statusReader) lastFailedCanaries(svc *state.Service) *roaring.Bitmap {
 	const recent = 15 * time.Minute
 	hosts := roaring.New()
 	for _, run := range slices.Backward(svc.CanaryRuns) {
-		if !hosts.IsEmpty() || s.now() > fleet.Millis(run.Ended.GetFleetMs())+recent {
+		if !hosts.IsEmpty() || run.Ended != nil && s.now() > fleet.Millis(run.Ended.FleetMs)+recent {
 			break
 		}
 		for _, name := range run.FailedOn {

@@ -97,7 +97,17 @@ func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	live.And(s.state.Members(svc))
 	where.HostCount, where.LiveHosts = uint32(count(s.state.Members(svc))), uint32(count(live))
 	where.CanaryHosts, where.LiveCanaryHosts = uint32(count(canaries)), uint32(live.AndCardinality(canaries))
-	where.Returning, where.Unreturned = s.someHosts(returning), s.someHosts(s.unreturned(svc, hasIt))
+	keeping := roaring.New() // the hosts that return to a release which has it too
+	for stage := range svc.Stages {
+		if hasIt(svc.StableIn(stage)) {
+			keeping.Or(s.state.HostsIn(svc, stage))
+		}
+	}
+	if hasIt(svc.Stable()) {
+		keeping.Or(canaries)
+	}
+	where.Returning = s.someHosts(roaring.AndNot(returning, keeping))
+	where.Unreturned = s.someHosts(roaring.AndNot(s.unreturned(svc, hasIt), keeping))
 	times := s.Times(now, svc, c)
 	where.QueueMs, where.BuildMs, where.TransferMs, where.StartMs, where.BakeMs = times.QueueMs, times.BuildMs, times.TransferMs, times.StartMs, times.BakeMs
 	return where

@@ -144,7 +144,7 @@ func (s *State) forgetStore(name string) {
 func (s *State) StoresAway() map[string]int64 { return s.data.StoresAway.GetSinceMs() }
 
 // held reports whether any store had the build when it was last heard from.
-func held(b *api.Build) bool { return len(b.Stores)+len(b.AbsentStores) > 0 }
+func held(b *api.Build) bool { return len(b.GetStores())+len(b.GetAbsentStores()) > 0 }
 
 func (s *State) setStores(b *api.Build, stores, absent []string) {
 	wasHeld := held(b)
@@ -207,7 +207,7 @@ func (s *State) Catalogue() *api.Catalogue {
 			}
 			prefetch = proto.CloneOf(prefetch) // It may be the goal's own.
 			prefetch.Stored = len(svc.Build(prefetch.Build).GetStores()) > 0
-			needed = append(needed, &api.CatalogueEntry{Service: svc.Name(), Stage: prefetch, Base: base})
+			needed = append(needed, &api.CatalogueEntry{Service: svc.Name(), Stage: prefetch, Base: base, Held: held(svc.Build(prefetch.Build))})
 		}
 		contender := true
 		for _, b := range slices.Backward(svc.Builds) {
@@ -215,7 +215,7 @@ func (s *State) Catalogue() *api.Catalogue {
 			if !wanted[b.Id] {
 				prefetch := newPrefetch(b.Id, b.SizeBytes, svc.StoreBase(b.Id))
 				prefetch.Stored = len(b.Stores) > 0
-				rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: prefetch, Contender: contender})
+				rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: prefetch, Contender: contender, Held: held(b)})
 			}
 		}
 	}

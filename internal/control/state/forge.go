@@ -12,10 +12,18 @@ import (
 
 // This file keeps the little that must outlast a leader about a service's forge. Package forge does the rest.
 
+// ForgeToTell returns the record of the forge that is kept informed of the service, or of its deletion, or nil.
+func (svc *Service) ForgeToTell() *api.ForgeRecord {
+	if svc.Deleted && svc.Spec.Source.GetForge() != nil {
+		return svc.ForgeLeft
+	}
+	return svc.Forge
+}
+
 // ForgeToken returns the secret with which a service calls its forge, or nil.
 func (s *State) ForgeToken(spec *api.Service) *api.Secret {
 	if svc := s.services[spec.Name]; svc != nil && svc.Deleted {
-		return svc.Forge.GetToken()
+		return svc.ForgeLeft.GetToken()
 	}
 	return fleet.NewestSecret(s.data.Secrets, spec.Name, spec.Source.GetForge().GetTokenSecret())
 }
@@ -67,6 +75,7 @@ func withoutForge(src *api.Source) *api.Source {
 // any other project.
 func (s *State) applyForge(svc *Service, spec *api.Service) {
 	old, next := svc.Spec.Source.GetForge(), spec.Source.GetForge()
+	svc.Forge, svc.ForgeLeft = svc.ForgeToTell(), nil
 	if svc.Forge != nil && old.GetUrl() == next.GetUrl() && old.GetProject() == next.GetProject() {
 		svc.Forge.Token = nil
 		return
@@ -81,10 +90,11 @@ func (s *State) applyForge(svc *Service, spec *api.Service) {
 }
 
 func (s *State) takeForgeReport(svc *Service, report *api.ForgeReport) {
-	if svc.Forge == nil || report.GetSinceIndex() != svc.Forge.SinceIndex {
+	forge := svc.ForgeToTell()
+	if forge == nil || report.GetSinceIndex() != forge.SinceIndex {
 		return
 	}
-	svc.Forge.Trouble = fleet.Line(report.GetTrouble(), maxFailureBytes)
+	forge.Trouble = fleet.Line(report.GetTrouble(), maxFailureBytes)
 	for seq, checksum := range report.GetChecksums() {
 		if c := svc.Commit(seq); c != nil {
 			c.ForgeChecksum = checksum
@@ -92,7 +102,7 @@ func (s *State) takeForgeReport(svc *Service, report *api.ForgeReport) {
 	}
 	s.followPullRequest(svc, report.GetProposal())
 	if report.GetWoundUp() && svc.Deleted {
-		svc.Forge = nil
+		svc.ForgeLeft = nil
 	} else if report.GetWoundUp() {
 		svc.Forge.Abandoned = nil
 	}
@@ -101,7 +111,7 @@ func (s *State) takeForgeReport(svc *Service, report *api.ForgeReport) {
 // leaveForge notes what the forge must be told of a service that is being deleted: that its commits are no longer on their way, and that
 // its reverts are no longer wanted. The token is kept until then.
 func (s *State) leaveForge(svc *Service) {
-	if svc.Forge == nil {
+	if svc.ForgeLeft = nil; svc.Forge == nil {
 		return
 	}
 	// With a new index, no report from before the deletion counts.
@@ -118,7 +128,7 @@ func (s *State) leaveForge(svc *Service) {
 			left.Proposals = append(left.Proposals, p)
 		}
 	}
-	if svc.Forge = left; len(left.Abandoned)+len(left.Proposals) == 0 {
-		svc.Forge = nil
+	if svc.Forge = nil; len(left.Abandoned)+len(left.Proposals) > 0 {
+		svc.ForgeLeft = left
 	}
 }

@@ -122,10 +122,13 @@ func TestADeletedServiceKeepsItsForgesTokenUntilTheForgeHasBeenTold(t *testing.T
 	}
 	l.Merge("waiting")
 	svc := l.Svc()
-	if orderDeletion(l); l.ForgeToken(svc.Spec) == nil || !slices.Equal(svc.Forge.GetAbandoned(), []string{"waiting"}) {
-		t.Fatalf("the forge's record is %v", svc.Forge)
+	if orderDeletion(l); l.ForgeToken(svc.Spec) == nil || !slices.Equal(svc.ForgeLeft.GetAbandoned(), []string{"waiting"}) {
+		t.Fatalf("the forge's record is %v", svc.ForgeLeft)
 	}
-	l.Must(&api.Command{Kind: &api.Command_ForgeReport{ForgeReport: &api.ForgeReport{SinceIndex: svc.Forge.SinceIndex, WoundUp: true}}})
+	if svc.Forge != nil {
+		t.Error("a leader of version 0.3.0 would look for the deleted secret, and crash")
+	}
+	l.Must(&api.Command{Kind: &api.Command_ForgeReport{ForgeReport: &api.ForgeReport{SinceIndex: svc.ForgeLeft.SinceIndex, WoundUp: true}}})
 	if l.ForgeToken(svc.Spec) != nil {
 		t.Error("the token is still kept")
 	}

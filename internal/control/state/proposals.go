@@ -31,7 +31,7 @@ func (svc *Service) Proposal(c *api.Commit) *api.Proposal {
 }
 
 func (svc *Service) proposalOn(branch string) *api.Proposal {
-	proposals := svc.Forge.GetProposals()
+	proposals := svc.ForgeToTell().GetProposals()
 	return at(proposals, slices.IndexFunc(proposals, func(p *api.Proposal) bool { return p.Branch == branch }))
 }
 
@@ -88,7 +88,7 @@ func (s *State) followPullRequest(svc *Service, found *api.Proposal) {
 // recogniseProposals gives a commit that has merged a proposal all that the proposal reverts. A squash can lose the message that
 // says so. The title is then usually left, and failing that the forge names the commit.
 func (svc *Service) recogniseProposals(c *api.Commit) {
-	for _, p := range svc.Forge.GetProposals() {
+	for _, p := range svc.ForgeToTell().GetProposals() {
 		culprit := svc.Commit(p.CulpritSeq)
 		if culprit == nil || culprit.RevertedBy != "" {
 			continue
@@ -108,7 +108,7 @@ func (svc *Service) recogniseProposals(c *api.Commit) {
 
 // showProposals marks the proposals that are no longer wanted, and copies the others into their culprits, where the API shows them.
 func (svc *Service) showProposals() {
-	for _, p := range svc.Forge.GetProposals() {
+	for _, p := range svc.ForgeToTell().GetProposals() {
 		c := svc.Commit(p.CulpritSeq)
 		if p.ObsoleteBecause == "" {
 			p.ObsoleteBecause = svc.whyObsolete(p, c)

@@ -43,7 +43,7 @@ var ErrNoLog = errors.New("no store has that build's log: it has not started yet
 func OpenLog(id *identity.Identity, service, commit string) io.WriteCloser {
 	ctx, cancel := context.WithCancel(context.Background())
 	stores := id.Servers(api.Role_ROLE_STORE)
-	l := &logWriter{delivered: make(chan struct{}, len(stores)), cancel: cancel}
+	l := &logWriter{delivered: make(chan struct{}, len(stores)), cancel: cancel, began: time.Now()}
 	for _, store := range stores {
 		go func() {
 			logs, hangUp := dialLogs(id, store)
@@ -62,6 +62,7 @@ func OpenLog(id *identity.Identity, service, commit string) io.WriteCloser {
 type logWriter struct {
 	delivered chan struct{} // gets a value for each store that has the whole log
 	cancel    context.CancelFunc
+	began     time.Time
 
 	mu       sync.Mutex
 	text     []byte // what is sent to the stores; only ever appended to
@@ -113,7 +114,7 @@ func (l *logWriter) copyTo(ctx context.Context, logs apiconnect.BuildLogsClient,
 	if err != nil {
 		return err
 	}
-	err = stream.Send(&api.WriteLogRequest{Service: service, Commit: commit})
+	err = stream.Send(&api.WriteLogRequest{Service: service, Commit: commit, BeganUnixMs: l.began.UnixMilli()})
 	for sent := 0; err == nil; {
 		l.mu.Lock()
 		text := l.text[sent:min(len(l.text), sent+logMessageBytes)]
@@ -156,16 +157,16 @@ func ReadLog(ctx context.Context, id *identity.Identity, service, commit string,
 	return ErrNoLog
 }
 
-// newestLogFirst orders the stores by when each last wrote to a log, since one that has missed a rebuild still has an earlier build's.
+// newestLogFirst orders the stores by when the build of each one's log began, since one that has missed a rebuild still has an earlier build's.
 func newestLogFirst(ctx context.Context, id *identity.Identity, service, commit string) []*api.Node {
 	ctx, cancel := context.WithTimeout(ctx, logSurvey)
 	defer cancel()
 	stores := slices.Clone(id.Servers(api.Role_ROLE_STORE))
-	written := map[*api.Node]*time.Time{}
+	began := map[*api.Node]*int64{}
 	var asking sync.WaitGroup
 	for _, store := range stores {
-		at := new(time.Time)
-		written[store] = at
+		at := new(int64)
+		began[store] = at
 		asking.Go(func() {
 			logs, hangUp := dialLogs(id, store)
 			defer hangUp()
@@ -174,13 +175,13 @@ func newestLogFirst(ctx context.Context, id *identity.Identity, service, commit 
 				return
 			}
 			defer stream.Close()
-			if stream.Receive() && stream.Msg().AgeMs != nil {
-				*at = time.Now().Add(-fleet.Millis(*stream.Msg().AgeMs))
+			if stream.Receive() {
+				*at = stream.Msg().BeganUnixMs
 			}
 		})
 	}
 	asking.Wait()
-	slices.SortStableFunc(stores, func(a, b *api.Node) int { return written[b].Compare(*written[a]) })
+	slices.SortStableFunc(stores, func(a, b *api.Node) int { return cmp.Compare(*began[b], *began[a]) })
 	return stores
 }
 

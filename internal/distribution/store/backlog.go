@@ -30,6 +30,7 @@ type backlog struct {
 type listedBuild struct {
 	*api.Stage
 	needed bool // by hosts
+	held   bool // by some store, which may be out of reach
 	rank   int  // among its service's builds
 }
 
@@ -63,7 +64,7 @@ func (b *backlog) list(catalogue *api.Catalogue, first bool, now time.Duration) 
 		if b.listed[build].Stage != nil {
 			continue
 		}
-		b.listed[build] = listedBuild{entry.Stage, entry.Base || entry.GetStage().GetForGroup(), ranks[entry.Service]}
+		b.listed[build] = listedBuild{entry.Stage, entry.Base || entry.GetStage().GetForGroup(), entry.Held || entry.GetStage().GetStored(), ranks[entry.Service]}
 		ranks[entry.Service]++
 		if _, known := b.due[build]; first && before[build].Stage == nil {
 			b.add(build)
@@ -83,7 +84,7 @@ func (b *backlog) isOld(build string) bool { return b.missed[build] != nil && !b
 // behind counts the builds that another store has, and that this one should have by now. One that it has yet to check is not lacking.
 func (b *backlog) behind(have *api.Inventory, now time.Duration) (n uint32) {
 	for build, due := range b.due {
-		if now >= due && b.listed[build].GetStored() && !among(have.Builds, build) && !among(have.Unchecked, build) {
+		if now >= due && b.listed[build].held && !among(have.Builds, build) && !among(have.Unchecked, build) {
 			n++
 		}
 	}

@@ -102,6 +102,8 @@ func TestAStoreIsBehindByWhatItMissedLostOrHasLongLacked(t *testing.T) {
 		}
 	}
 	want(1, "when empty")
+	r.list(&api.Catalogue{Builds: []*api.CatalogueEntry{{Held: true, Stage: &api.Stage{Build: "old"}}}}, false, r.now)
+	want(1, "while the holder is out of reach")
 	r.have.Unchecked = []string{"old"}
 	want(0, "while it checks what it has")
 	r.have.Unchecked = nil

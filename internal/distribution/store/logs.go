@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -34,7 +36,7 @@ const (
 	unfinishedLogMode, wholeLogMode = 0o400, 0o600
 )
 
-// logs keeps the output of build commands, in one file each. The files are not synced or repaired, because every store
+// logs keeps the output of build commands, in one file each, whose time is when its build began. The files are not synced or repaired, because every store
 // has a copy and no guarantee depends on them.
 type logs struct {
 	dir string
@@ -88,6 +90,7 @@ func (l *logs) WriteLog(ctx context.Context, stream *connect.ClientStream[api.Wr
 		return &api.Done{}, stream.Err()
 	}
 	name := logName(stream.Msg().Service, stream.Msg().Commit)
+	began := time.UnixMilli(cmp.Or(stream.Msg().BeganUnixMs, time.Now().UnixMilli()))
 	file, log, err := l.begin(name)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("starting a build log: %w", err))
@@ -106,6 +109,8 @@ func (l *logs) WriteLog(ctx context.Context, stream *connect.ClientStream[api.Wr
 		if err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("writing a build log: %w", err))
 		}
+		stamp := unix.NsecToTimeval(began.UnixNano())
+		_ = unix.Futimes(int(file.Fd()), []unix.Timeval{stamp, stamp}) // Without it, the log only seems newer.
 		log.Fire()
 	}
 	if err := stream.Err(); err != nil {
@@ -164,7 +169,7 @@ func (l *logs) ReadLog(ctx context.Context, req *api.ReadLogRequest, stream *con
 	}
 	name := logName(req.Service, req.Commit)
 	if info, err := os.Stat(filepath.Join(l.dir, name)); err == nil {
-		if err := stream.Send(&api.LogText{AgeMs: new(time.Since(info.ModTime()).Milliseconds())}); err != nil {
+		if err := stream.Send(&api.LogText{BeganUnixMs: info.ModTime().UnixMilli()}); err != nil {
 			return err
 		}
 	}

@@ -132,3 +132,20 @@ func TestAStoreThatMissedARebuildIsNotAskedForItsLog(t *testing.T) {
 	must(t, os.WriteFile(path(west), []byte("built"), wholeLogMode))
 	awaitLog(t, r.member("viewer", api.Role_ROLE_VIEW, "east"), "built")
 }
+
+func TestALogThatArrivesLateIsAsOldAsItsBuild(t *testing.T) {
+	r, east, _, _ := twoStores(t)
+	client := wire.HTTPClient(r.builder, api.Role_ROLE_STORE)
+	defer client.CloseIdleConnections()
+	stream, err := apiconnect.NewBuildLogsClient(client, "https://"+east.node.Address).WriteLog(t.Context())
+	must(t, err)
+	began := time.Now().Add(-time.Hour).Truncate(time.Second)
+	must(t, stream.Send(&api.WriteLogRequest{Service: "search", Commit: "abc", BeganUnixMs: began.UnixMilli()}))
+	must(t, stream.Send(&api.WriteLogRequest{Text: []byte("failed")}))
+	_, err = stream.CloseAndReceive()
+	must(t, err)
+	info, err := os.Stat(east.cfg.DataDir + "/logs/" + logName("search", "abc"))
+	if must(t, err); !info.ModTime().Equal(began) {
+		t.Errorf("its time is %v, want %v", info.ModTime(), began)
+	}
+}
