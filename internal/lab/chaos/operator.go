@@ -248,10 +248,11 @@ func (o *operator) finish(ctx context.Context) error {
 		}
 		return nil
 	})
+	restBy := time.Now().Add(recoveryTimeout)
 	if err == nil {
 		o.awaitAnnounced(ctx)
 	}
-	if err = errors.Join(err, o.Converge(ctx, recoveryTimeout)); err != nil {
+	if err = errors.Join(err, o.Converge(ctx, time.Until(restBy))); err != nil {
 		return fmt.Errorf("P10: %w", err)
 	}
 	if o.HasSource() {
