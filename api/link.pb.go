@@ -2264,7 +2264,9 @@ type CatalogueEntry struct {
 	// No host needs this build yet, but no newer build is ready either, so the next train may take it as soon as it is.
 	Contender bool `protobuf:"varint,3,opt,name=contender,proto3" json:"contender,omitempty"`
 	// Later builds are likely to come as deltas against this one, so a store assembles it. It keeps others as they came.
-	Base          bool `protobuf:"varint,4,opt,name=base,proto3" json:"base,omitempty"`
+	Base bool `protobuf:"varint,4,opt,name=base,proto3" json:"base,omitempty"`
+	// Some store had it when it was last heard from.
+	Held          bool `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2323,6 +2325,13 @@ func (x *CatalogueEntry) GetContender() bool {
 func (x *CatalogueEntry) GetBase() bool {
 	if x != nil {
 		return x.Base
+	}
+	return false
+}
+
+func (x *CatalogueEntry) GetHeld() bool {
+	if x != nil {
+		return x.Held
 	}
 	return false
 }
@@ -2636,12 +2645,13 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"HostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.fleetwave.v1.SelectorR\x05value:\x028\x01\"\x87\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.fleetwave.v1.SelectorR\x05value:\x028\x01\"\x9b\x01\n" +
 	"\x0eCatalogueEntry\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12)\n" +
 	"\x05stage\x18\x02 \x01(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\tcontender\x18\x03 \x01(\bR\tcontender\x12\x12\n" +
-	"\x04base\x18\x04 \x01(\bR\x04base\"\xc6\x01\n" +
+	"\x04base\x18\x04 \x01(\bR\x04base\x12\x12\n" +
+	"\x04held\x18\x05 \x01(\bR\x04held\"\xc6\x01\n" +
 	"\tInventory\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06builds\x121\n" +
 	"\tforgotten\x18\x02 \x03(\v2\x13.fleetwave.v1.BuildR\tforgotten\x12\x1c\n" +

@@ -3196,6 +3196,8 @@ type ServiceRecord struct {
 	LastSequence uint64 `protobuf:"varint,171,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// Absent unless the service has a forge.
 	Forge *ForgeRecord `protobuf:"bytes,250,opt,name=forge,proto3" json:"forge,omitempty"`
+	// In place of that while the service is deleted, until the forge has been told.
+	ForgeLeft *ForgeRecord `protobuf:"bytes,259,opt,name=forge_left,json=forgeLeft,proto3" json:"forge_left,omitempty"`
 	// Only version 0.1.0 used this.
 	RecipeChangedMs int64 `protobuf:"varint,232,opt,name=recipe_changed_ms,json=recipeChangedMs,proto3" json:"recipe_changed_ms,omitempty"`
 	// Counts the changes to spec. file_changes has the latest, oldest first.
@@ -3588,6 +3590,13 @@ func (x *ServiceRecord) GetLastSequence() uint64 {
 func (x *ServiceRecord) GetForge() *ForgeRecord {
 	if x != nil {
 		return x.Forge
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetForgeLeft() *ForgeRecord {
+	if x != nil {
+		return x.ForgeLeft
 	}
 	return nil
 }
@@ -5530,7 +5539,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x9b\x13\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xd6\x13\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -5588,7 +5597,9 @@ const file_log_proto_rawDesc = "" +
 	"\x0funcounted_hosts\x18\x8cG \x01(\fR\x0euncountedHosts\x122\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageRecordR\x06stages\x12$\n" +
 	"\rlast_sequence\x18\xab\x01 \x01(\x04R\flastSequence\x120\n" +
-	"\x05forge\x18\xfa\x01 \x01(\v2\x19.fleetwave.v1.ForgeRecordR\x05forge\x12+\n" +
+	"\x05forge\x18\xfa\x01 \x01(\v2\x19.fleetwave.v1.ForgeRecordR\x05forge\x129\n" +
+	"\n" +
+	"forge_left\x18\x83\x02 \x01(\v2\x19.fleetwave.v1.ForgeRecordR\tforgeLeft\x12+\n" +
 	"\x11recipe_changed_ms\x18\xe8\x01 \x01(\x03R\x0frecipeChangedMs\x12\"\n" +
 	"\ffile_version\x18\xa8\x05 \x01(\rR\vfileVersion\x12<\n" +
 	"\ffile_changes\x18\xa9\x05 \x03(\v2\x18.fleetwave.v1.FileChangeR\vfileChanges\x1a<\n" +
@@ -5946,35 +5957,36 @@ var file_log_proto_depIdxs = []int32{
 	30,  // 111: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
 	27,  // 112: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
 	25,  // 113: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	36,  // 114: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	57,  // 115: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	88,  // 116: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	89,  // 117: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	60,  // 118: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	45,  // 119: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	89,  // 120: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	88,  // 121: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 122: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	88,  // 123: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	88,  // 124: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	46,  // 125: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	86,  // 126: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	87,  // 127: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	85,  // 128: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	85,  // 129: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	78,  // 130: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	46,  // 131: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	90,  // 132: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	48,  // 133: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	85,  // 134: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	91,  // 135: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	86,  // 136: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	88,  // 137: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	138, // [138:138] is the sub-list for method output_type
-	138, // [138:138] is the sub-list for method input_type
-	138, // [138:138] is the sub-list for extension type_name
-	138, // [138:138] is the sub-list for extension extendee
-	0,   // [0:138] is the sub-list for field type_name
+	25,  // 114: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	36,  // 115: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	57,  // 116: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	88,  // 117: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	89,  // 118: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	60,  // 119: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	45,  // 120: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	89,  // 121: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	88,  // 122: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 123: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	88,  // 124: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	88,  // 125: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	46,  // 126: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	86,  // 127: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	87,  // 128: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	85,  // 129: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	85,  // 130: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	78,  // 131: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	46,  // 132: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	90,  // 133: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	48,  // 134: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	85,  // 135: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	91,  // 136: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	86,  // 137: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	88,  // 138: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	139, // [139:139] is the sub-list for method output_type
+	139, // [139:139] is the sub-list for method input_type
+	139, // [139:139] is the sub-list for extension type_name
+	139, // [139:139] is the sub-list for extension extendee
+	0,   // [0:139] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

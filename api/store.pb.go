@@ -341,9 +341,11 @@ func (x *Receipt) GetBucketBytes() int64 {
 type WriteLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first message only.
-	Service       string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Commit        string `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	Text          []byte `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+	Service string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Commit  string `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	Text    []byte `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+	// In the first message only: when the build began, on the builder's clock.
+	BeganUnixMs   int64 `protobuf:"varint,4,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *WriteLogRequest) GetText() []byte {
 		return x.Text
 	}
 	return nil
+}
+
+func (x *WriteLogRequest) GetBeganUnixMs() int64 {
+	if x != nil {
+		return x.BeganUnixMs
+	}
+	return 0
 }
 
 type ReadLogRequest struct {
@@ -472,8 +481,8 @@ func (x *ReadLogRequest) GetFollow() bool {
 type LogText struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Text  []byte                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
-	// In the first message only: how long ago the store last wrote to the log.
-	AgeMs         *int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3,oneof" json:"age_ms,omitempty"`
+	// In the first message only: see WriteLogRequest.
+	BeganUnixMs   int64 `protobuf:"varint,2,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,9 +524,9 @@ func (x *LogText) GetText() []byte {
 	return nil
 }
 
-func (x *LogText) GetAgeMs() int64 {
-	if x != nil && x.AgeMs != nil {
-		return *x.AgeMs
+func (x *LogText) GetBeganUnixMs() int64 {
+	if x != nil {
+		return x.BeganUnixMs
 	}
 	return 0
 }
@@ -551,20 +560,20 @@ const file_store_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x1a\n" +
 	"\brejected\x18\x05 \x01(\bR\brejected\x12!\n" +
 	"\ftakes_deltas\x18\x06 \x01(\bR\vtakesDeltas\x12\"\n" +
-	"\fbucket_bytes\x18\x8cG \x01(\x03R\vbucketBytes\"W\n" +
+	"\fbucket_bytes\x18\x8cG \x01(\x03R\vbucketBytes\"{\n" +
 	"\x0fWriteLogRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x12\n" +
-	"\x04text\x18\x03 \x01(\fR\x04text\"r\n" +
+	"\x04text\x18\x03 \x01(\fR\x04text\x12\"\n" +
+	"\rbegan_unix_ms\x18\x04 \x01(\x03R\vbeganUnixMs\"r\n" +
 	"\x0eReadLogRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06follow\x18\x04 \x01(\bR\x06follow\"D\n" +
+	"\x06follow\x18\x04 \x01(\bR\x06follow\"A\n" +
 	"\aLogText\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\fR\x04text\x12\x1a\n" +
-	"\x06age_ms\x18\x02 \x01(\x03H\x00R\x05ageMs\x88\x01\x01B\t\n" +
-	"\a_age_ms2\x8e\x01\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text\x12\"\n" +
+	"\rbegan_unix_ms\x18\x02 \x01(\x03R\vbeganUnixMs2\x8e\x01\n" +
 	"\tBuildLogs\x12?\n" +
 	"\bWriteLog\x12\x1d.fleetwave.v1.WriteLogRequest\x1a\x12.fleetwave.v1.Done(\x01\x12@\n" +
 	"\aReadLog\x12\x1c.fleetwave.v1.ReadLogRequest\x1a\x15.fleetwave.v1.LogText0\x01B$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
@@ -614,7 +623,6 @@ func file_store_proto_init() {
 	}
 	file_fleet_proto_init()
 	file_control_proto_init()
-	file_store_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
