@@ -101,3 +101,5 @@ The second run, at 270e3827, failed only `TestChaosWithEverythingMixed`, in two 
   It now waits for what Fleetwave announces, and then demands rest as before. In one of eight runs that watched for 25 s more, the head of that same service shipped without three held commits, and their rollout began 8 s later.
   The failed run's history is lost, so that this was its cause is inferred. A second reader (a model) accepted the change, but saw that it doubled the time allowed. Both waits now share the former three minutes. CI now keeps the lab's histories.
   One of the eight failed otherwise, on two cores that it shared with four fleets and a compiler: commits took a second each, and the last rollout missed its 15 s.
+
+`store.TestARestartedStoreKnowsWhichLogsAreCut` failed once, because its folder gained a file while it was being removed. A builder's call can outlive the server, and began its log after the store had stopped. A stopped store now begins none.

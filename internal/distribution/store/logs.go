@@ -42,6 +42,7 @@ type logs struct {
 	dir string
 
 	mu       sync.Mutex
+	closed   bool
 	open     map[string]*wait.Signal // each fires when its log grows or ends
 	finished []finishedLog           // oldest first
 	bytes    int64                   // the total size of the finished logs
@@ -73,6 +74,13 @@ func openLogs(dir string) (*logs, error) {
 		l.keep(finishedLog{name: info.Name(), bytes: info.Size(), truncated: info.Mode() == unfinishedLogMode})
 	}
 	return l, nil
+}
+
+// close keeps a call that outlives the server from making a file.
+func (l *logs) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.closed = true
 }
 
 // logName is a hash so that no service or commit, however spelt, can name a path.
@@ -125,7 +133,9 @@ func (l *logs) WriteLog(ctx context.Context, stream *connect.ClientStream[api.Wr
 func (l *logs) begin(name string) (*os.File, *wait.Signal, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.open) >= maxOpenLogs {
+	if l.closed {
+		return nil, nil, errors.New("it is shutting down")
+	} else if len(l.open) >= maxOpenLogs {
 		return nil, nil, fmt.Errorf("%d logs are being written already", maxOpenLogs)
 	}
 	if i := slices.IndexFunc(l.finished, func(f finishedLog) bool { return f.name == name }); i >= 0 {

@@ -129,6 +129,7 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 	if err != nil {
 		return fmt.Errorf("opening the build logs: %w", err)
 	}
+	defer logs.close()
 	marks, err := witness.Open(s.id, filepath.Join(cfg.DataDir, "witness"), s.log)
 	if err != nil {
 		return err
