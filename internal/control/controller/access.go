@@ -111,7 +111,8 @@ var aboutEveryService = []string{apiconnect.ControlListAuditProcedure, apiconnec
 // needAFleet are the calls that a log without any past could confirm, to the harm of a fleet that has one. See state.CheckFounded.
 var needAFleet = []string{
 	apiconnect.ControlApplyServiceProcedure, apiconnect.ControlSetAccessProcedure, apiconnect.ControlSetLimitsProcedure,
-	apiconnect.ControlRevokeTokensProcedure, apiconnect.ControlRotateKeysProcedure, apiconnect.ControlBackupProcedure,
+	apiconnect.ControlSetSecretProcedure, apiconnect.ControlRevokeTokensProcedure, apiconnect.ControlRotateKeysProcedure,
+	apiconnect.ControlBackupProcedure,
 }
 
 // answeredHere are the calls that any controller can answer by itself. They are never forwarded to the leader.

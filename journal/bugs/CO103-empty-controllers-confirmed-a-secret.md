@@ -1,0 +1,13 @@
+# CO103: Empty controllers still confirmed a secret
+
+**Found by** a tester (a model), by reading the fixes.
+
+**How it showed.** It was only read.
+
+**Cause.** M23's fix took a secret to need a service, and it needs none.
+
+**Fix.** `secret set` waits for the first token too.
+
+**Cost.** None.
+
+**Test.** `empty-controllers-confirm-nothing.txtar`.
