@@ -108,7 +108,7 @@ func RenewalDue(id *identity.Identity) bool {
 // revocation, and could keep its hosts for ever.
 func KeepRenewed(ctx context.Context, id *identity.Identity) {
 	if id.Node().Role == api.Role_ROLE_HOST {
-		go renewAfterRestores(ctx, id, lastRestore(id))
+		go renewAfterRestores(ctx, id)
 	}
 	if id.Node().Role == api.Role_ROLE_BUILDER {
 		keepRenewed(ctx, id, memberListEvery)
@@ -159,24 +159,28 @@ func lastRestore(id *identity.Identity) (last uint64) {
 	return last
 }
 
-// renewAfterRestores shows a host's certificate to the controllers after each restore, since they may have forgotten the host.
-func renewAfterRestores(ctx context.Context, id *identity.Identity, seen uint64) {
+// renewAfterRestores shows a host's certificate to the controllers after each restore, since they may have forgotten the host. A process
+// cannot know whether an earlier one got that far, so in a fleet that has been restored each does so once.
+func renewAfterRestores(ctx context.Context, id *identity.Identity) {
+	var shownAfter uint64
 	for retry := firstRenewalPause; ctx.Err() == nil; {
-		changed, now := id.MemberListChanged(), lastRestore(id)
-		if now == seen {
+		changed, restore := id.MemberListChanged(), lastRestore(id)
+		if restore == shownAfter {
 			wait.For(ctx, changed)
 			continue
 		}
 		wait.Sleep(ctx, fleet.RenewalDelay(id.Node().Number))
 		c := New(id)
+		c.Patience = 0
 		err := c.renew(ctx)
 		c.Close()
-		if err == nil || connect.CodeOf(err) == connect.CodePermissionDenied {
-			seen, retry = now, firstRenewalPause
-		} else {
-			pause(ctx, retry)
-			retry = backoff.Doubled(retry, 1, maxRenewalPause)
+		if err == nil {
+			shownAfter, retry = restore, firstRenewalPause
+			continue
 		}
+		// Even a refusal may pass, once a relay has brought the controllers the lost member list.
+		wait.SleepUnless(ctx, retry/2+rand.N(retry), changed)
+		retry = backoff.Doubled(retry, 1, checkExpiryEvery)
 	}
 }
 
