@@ -15,6 +15,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -105,9 +106,13 @@ func parseBackup(backup, fleet []byte) (at position, state []byte, err error) {
 func (n *Node) Restore(backup []byte, afterTerm uint64, storesDown ...string) (voters []string, err error) {
 	var from position
 	var state []byte
+	var backedUp *api.MemberList
 	if backup != nil {
 		if from, state, err = parseBackup(backup, n.id.FleetFingerprint()); err != nil {
 			return nil, err
+		}
+		if size := binary.Size(stateHeader{}); n.membersIn != nil && len(state) >= size {
+			backedUp = n.membersIn(state[size:])
 		}
 		if state, err = n.fromBackup.apply(state); err != nil {
 			return nil, fmt.Errorf("the backup cannot be read: %w", err)
@@ -118,7 +123,7 @@ func (n *Node) Restore(backup []byte, afterTerm uint64, storesDown ...string) (v
 	if n.Status().Leader != "" {
 		return nil, errLed
 	}
-	if err := n.checkNoOtherMajority(storesDown); err != nil {
+	if err := n.checkNoOtherMajority(backedUp, storesDown); err != nil {
 		return nil, err
 	}
 	if r := n.replica.Load(); r != nil {
@@ -154,8 +159,9 @@ func (n *Node) Restore(backup []byte, afterTerm uint64, storesDown ...string) (v
 }
 
 // checkNoOtherMajority returns an error if the controllers that do not answer may only be cut off, and be running the fleet. A leader
-// marks every store that it reaches, so the stores can tell.
-func (n *Node) checkNoOtherMajority(storesDown []string) error {
+// marks every store that it reaches, so the stores can tell. If the backup's member list is newer than this controller's, none of
+// its further stores has been in touch.
+func (n *Node) checkNoOtherMajority(backedUp *api.MemberList, storesDown []string) error {
 	before := n.probe(n.ctx, nil, api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
 	if before.silentMajority() == nil {
 		return nil
@@ -164,7 +170,11 @@ func (n *Node) checkNoOtherMajority(storesDown []string) error {
 	after := n.probe(n.ctx, nil, api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
 	others := after.silentMajority()
 	var unknown []string
-	for _, store := range names(after.memberList, api.Role_ROLE_STORE) {
+	stores := names(after.memberList, api.Role_ROLE_STORE)
+	if fleet.Outranks(backedUp, after.memberList) {
+		stores = names(backedUp, api.Role_ROLE_STORE)
+	}
+	for _, store := range stores {
 		first, answeredFirst := before.stores[store]
 		switch last, answers := after.stores[store]; {
 		case others == nil:

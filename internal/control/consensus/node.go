@@ -51,6 +51,8 @@ type Config struct {
 	MayLead func() error
 	// ToBackup, if set, changes a snapshot of the FSM as it goes into a backup. FromBackup undoes that.
 	ToBackup, FromBackup func(state []byte) ([]byte, error)
+	// MembersIn, if set, returns the member list in what ToBackup has made, or nil.
+	MembersIn func(state []byte) *api.MemberList
 }
 
 // A Node is one controller's member of the Raft cluster.
@@ -60,6 +62,8 @@ type Node struct {
 	fsm  *fsmAdapter
 	// connected is Config.Links.
 	connected func() []string
+	// membersIn is as in Config.
+	membersIn func(state []byte) *api.MemberList
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -151,7 +155,7 @@ func newNode(cfg Config, d *disk, dial guardcall.Dialer, tune tuning) (*Node, er
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{dial: dial, fsm: m, connected: cfg.Links, overrides: make(chan override), lifecycle: wait.NewMutex()}
+	n := &Node{dial: dial, fsm: m, connected: cfg.Links, membersIn: cfg.MembersIn, overrides: make(chan override), lifecycle: wait.NewMutex()}
 	n.resources = &resources{name: cfg.Identity.Node().Name, id: cfg.Identity, log: cfg.Log, disk: d, tuning: tune,
 		terms: make(chan *Term), foreign: cfg.Foreign, toBackup: cfg.ToBackup, fromBackup: cfg.FromBackup,
 		bounds: &bounds{boot: tune.boot}, links: map[linkKey]*guardcall.Client{}}

@@ -39,13 +39,16 @@ func (c *controller) fromBackup(backup []byte) ([]byte, error) {
 	return statelog.FromBackup(append(backup, mark...))
 }
 
+// membersIn is consensus.Config.MembersIn.
+func membersIn(backup []byte) *api.MemberList {
+	snapshot := new(api.Snapshot)
+	_ = proto.Unmarshal(backup, snapshot) // fromBackup reports what is wrong with it.
+	return snapshot.MemberList
+}
+
 // checkNotRemoved refuses a backup that revokes the controller which is to restore it. No relay or store would connect to that.
 func checkNotRemoved(controller *api.Node, backup []byte) error {
-	snapshot := new(api.Snapshot)
-	if err := proto.Unmarshal(backup, snapshot); err != nil {
-		return err
-	}
-	if fleet.ListRevokes(snapshot.MemberList, controller) {
+	if fleet.ListRevokes(membersIn(backup), controller) {
 		return fmt.Errorf("%s was removed from the fleet before it was taken: restore with the identity folder of a later controller", controller.Name)
 	}
 	return nil

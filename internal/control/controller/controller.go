@@ -95,7 +95,7 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 	c.raft, err = consensus.Open(consensus.Config{
 		Identity: cfg.Identity, Dir: filepath.Join(cfg.DataDir, "raft"), RuntimeDir: cfg.RuntimeDir,
 		Server: server, FSM: c.machine, Log: cfg.Log, Links: c.linked.names, MovedTo: c.linked.movedTo, Foreign: c.machine.foreign,
-		ToBackup: c.toBackup, FromBackup: c.fromBackup, StateVersion: state.SupportedVersion(), MayLead: c.machine.mayLead,
+		ToBackup: c.toBackup, FromBackup: c.fromBackup, MembersIn: membersIn, StateVersion: state.SupportedVersion(), MayLead: c.machine.mayLead,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the log in %s: %w", cfg.DataDir, err)

@@ -1,0 +1,13 @@
+# CO102: A restore on a first identity folder could still make two fleets
+
+**Found by** a tester (a model), by reading the fixes.
+
+**How it showed.** It was only read.
+
+**Cause.** M23's check asked the stores in the controller's member list, and that folder has none.
+
+**Fix.** If the backup's list is the newer, its stores count. Stores of 0.3.0 cannot say that they still hear a leader, so until they are upgraded only their silence is noticed.
+
+**Cost.** Such a restore needs `--stores-down` while the stores are off.
+
+**Test.** `restore-by-an-unknown-admin.txtar`.
