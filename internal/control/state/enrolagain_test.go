@@ -106,3 +106,15 @@ func TestAHostsKeyThatARestoreForgotCanBeRevoked(t *testing.T) {
 		t.Errorf("a retired host has come back as %v", l.Node("h1"))
 	}
 }
+
+func TestAnExcludedHostCannotTakeItsWaveToALaterStage(t *testing.T) {
+	l := New(t, 12, &api.Policy{WavesPercent: []float64{25, 100}})
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Stages = []*api.RolloutStage{{Name: "first", Hosts: onlyRegion(l.Node("h1").Region)}, {Name: "rest"}}
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	opened(l, "v1")
+	l.Must(change("h1", api.ChangeNodeRequest_ACTION_EXCLUDE))
+	if _, err := enrolWith(l, &api.Token{Role: api.Role_ROLE_HOST}, &api.Node{Name: "h1", Region: "far", Address: "h1:1", PublicKey: Hash("new")}); err == nil {
+		t.Error("it would get the build without the gate")
+	}
+}

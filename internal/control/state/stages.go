@@ -107,8 +107,9 @@ func (s *State) checkStaysInStage(host *api.Node) error {
 			continue
 		}
 		counted := Hosts(r.CountedHosts).Contains(host.Number) || Hosts(r.IgnoredHosts).Contains(host.Number)
-		if counted && fleet.StageOf(svc.Spec.Stages, host) > int(r.StageIndex) {
-			return reject(Conflict, "%s cannot leave stage %s of %s while rollout %s is counting it: freeze the service, and wait for it or abort it",
+		inAWave := Hosts(svc.WaveHosts).Contains(host.Number) // It stays there if it is excluded or retired.
+		if (counted || inAWave) && fleet.StageOf(svc.Spec.Stages, host) > int(r.StageIndex) {
+			return reject(Conflict, "%s cannot leave stage %s of %s while rollout %s is counting it, or has reached it: freeze the service, and wait for it or abort it",
 				host.Name, r.Stage, svc.Name(), r.Id)
 		}
 	}
