@@ -1,8 +1,8 @@
 # CO100: An excluded host could take a build past a gate
 
-**Found by** a tester (a model), by reading the fixes.
+**Found by** a tester (a model), in "report-fixes".
 
-**How it showed.** It was only read.
+**How it showed.** An excluded host enrolled again in a later stage, and served the unapproved build there.
 
 **Cause.** A host that is excluded or retired leaves the count and stays in its wave. OP26's check looked only at the count.
 

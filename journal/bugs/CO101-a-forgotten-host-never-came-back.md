@@ -1,8 +1,8 @@
 # CO101: A forgotten host did not come back if its agent restarted
 
-**Found by** a tester (a model), by reading the fixes.
+**Found by** a tester (a model), in "report-fixes".
 
-**How it showed.** It was only read.
+**How it showed.** The host ran builds, and was neither counted nor revocable.
 
 **Cause.** M23's fix renewed only when a running agent saw the restore arrive, and gave up at a refusal.
 

@@ -1,8 +1,8 @@
 # CO102: A restore on a first identity folder could still make two fleets
 
-**Found by** a tester (a model), by reading the fixes.
+**Found by** a tester (a model), in "report-fixes".
 
-**How it showed.** It was only read.
+**How it showed.** The restore was accepted, and there were two leaders.
 
 **Cause.** M23's check asked the stores in the controller's member list, and that folder has none.
 

@@ -1,8 +1,8 @@
 # CO103: Empty controllers still confirmed a secret
 
-**Found by** a tester (a model), by reading the fixes.
+**Found by** a tester (a model), in "report-fixes".
 
-**How it showed.** It was only read.
+**How it showed.** Empty controllers confirmed a `secret set`.
 
 **Cause.** M23's fix took a secret to need a service, and it needs none.
 
