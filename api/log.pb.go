@@ -3170,6 +3170,8 @@ type ServiceRecord struct {
 	GaveWayMs map[string]int64 `protobuf:"bytes,582,rep,name=gave_way_ms,json=gaveWayMs,proto3" json:"gave_way_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The webhooks that have yet to be delivered, oldest first.
 	Outbox []*Notice `protobuf:"bytes,17,rep,name=outbox,proto3" json:"outbox,omitempty"`
+	// In place of that while the service is deleted.
+	OutboxLeft []*Notice `protobuf:"bytes,258,rep,name=outbox_left,json=outboxLeft,proto3" json:"outbox_left,omitempty"`
 	// Counts the changes to the run section of spec.
 	SettingsRevision uint32 `protobuf:"varint,40,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	// The changes to the settings that wait, have been rejected, or could be withdrawn. Oldest first.
@@ -3492,6 +3494,13 @@ func (x *ServiceRecord) GetGaveWayMs() map[string]int64 {
 func (x *ServiceRecord) GetOutbox() []*Notice {
 	if x != nil {
 		return x.Outbox
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetOutboxLeft() []*Notice {
+	if x != nil {
+		return x.OutboxLeft
 	}
 	return nil
 }
@@ -5539,7 +5548,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xd6\x13\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x8e\x14\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -5582,7 +5591,9 @@ const file_log_proto_rawDesc = "" +
 	"\x04loss\x18\xc4\x04 \x01(\v2\x12.fleetwave.v1.LossR\x04loss\x12.\n" +
 	"\x04aged\x18\xc5\x04 \x03(\v2\x19.fleetwave.v1.AgedReleaseR\x04aged\x12K\n" +
 	"\vgave_way_ms\x18\xc6\x04 \x03(\v2*.fleetwave.v1.ServiceRecord.GaveWayMsEntryR\tgaveWayMs\x12,\n" +
-	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\x12+\n" +
+	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\x126\n" +
+	"\voutbox_left\x18\x82\x02 \x03(\v2\x14.fleetwave.v1.NoticeR\n" +
+	"outboxLeft\x12+\n" +
 	"\x11settings_revision\x18( \x01(\rR\x10settingsRevision\x126\n" +
 	"\achanges\x18) \x03(\v2\x1c.fleetwave.v1.SettingsChangeR\achanges\x12.\n" +
 	"\arecalls\x18* \x03(\v2\x14.fleetwave.v1.RecallR\arecalls\x12>\n" +
@@ -5948,45 +5959,46 @@ var file_log_proto_depIdxs = []int32{
 	24,  // 102: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
 	44,  // 103: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
 	32,  // 104: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	20,  // 105: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	31,  // 106: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	19,  // 107: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	86,  // 108: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18,  // 109: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	87,  // 110: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	30,  // 111: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	27,  // 112: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	25,  // 113: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	25,  // 114: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	36,  // 115: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	57,  // 116: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	88,  // 117: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	89,  // 118: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	60,  // 119: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	45,  // 120: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	89,  // 121: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	88,  // 122: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 123: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	88,  // 124: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	88,  // 125: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	46,  // 126: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	86,  // 127: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	87,  // 128: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	85,  // 129: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	85,  // 130: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	78,  // 131: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	46,  // 132: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	90,  // 133: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	48,  // 134: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	85,  // 135: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	91,  // 136: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	86,  // 137: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	88,  // 138: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	139, // [139:139] is the sub-list for method output_type
-	139, // [139:139] is the sub-list for method input_type
-	139, // [139:139] is the sub-list for extension type_name
-	139, // [139:139] is the sub-list for extension extendee
-	0,   // [0:139] is the sub-list for field type_name
+	32,  // 105: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	20,  // 106: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	31,  // 107: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	19,  // 108: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	86,  // 109: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18,  // 110: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	87,  // 111: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	30,  // 112: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	27,  // 113: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	25,  // 114: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	25,  // 115: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	36,  // 116: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	57,  // 117: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	88,  // 118: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	89,  // 119: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	60,  // 120: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	45,  // 121: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	89,  // 122: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	88,  // 123: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 124: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	88,  // 125: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	88,  // 126: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	46,  // 127: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	86,  // 128: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	87,  // 129: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	85,  // 130: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	85,  // 131: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	78,  // 132: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	46,  // 133: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	90,  // 134: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	48,  // 135: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	85,  // 136: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	91,  // 137: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	86,  // 138: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	88,  // 139: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	140, // [140:140] is the sub-list for method output_type
+	140, // [140:140] is the sub-list for method input_type
+	140, // [140:140] is the sub-list for extension type_name
+	140, // [140:140] is the sub-list for extension extendee
+	0,   // [0:140] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

@@ -45,7 +45,7 @@ func (t *term) keepNotifying() {
 			// Consider only each receiver's first notice. If its delivery ended during this loop, a later notice could
 			// otherwise jump the queue.
 			seen := map[string]bool{}
-			for _, notice := range svc.Outbox {
+			for _, notice := range svc.WaitingNotices() {
 				if seen[notice.Url] {
 					continue
 				}
@@ -92,7 +92,7 @@ func (t *term) notification(svc *state.Service, notice *api.Notice) (body []byte
 			return false
 		}
 		body, _ = protojson.Marshal(svc.Notification(notice)) // It was parsed, so it is valid.
-		pending = slices.Contains(svc.Outbox, notice)
+		pending = slices.Contains(svc.WaitingNotices(), notice)
 		return true
 	})
 	return body, pending && t.ctx.Err() == nil

@@ -34,7 +34,7 @@ func TestNoticesSayWhatTheySaidAtFirstAndOutliveTheirService(t *testing.T) {
 	l.Must(&api.Command{By: "ann", Kind: &api.Command_HoldCommit{HoldCommit: order}})
 	svc := l.Svc()
 	var first []*api.Notification
-	for _, notice := range svc.Outbox {
+	for _, notice := range svc.WaitingNotices() {
 		first = append(first, proto.CloneOf(svc.Notification(notice)))
 	}
 	if len(first) != 2 || first[1].Culprit.GetHoldOrder().GetReason() != "the lawyers" {
@@ -45,10 +45,13 @@ func TestNoticesSayWhatTheySaidAtFirstAndOutliveTheirService(t *testing.T) {
 	l.Must(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
 	orderDeletion(l)
 	for _, want := range first {
-		if len(svc.Outbox) == 0 || !proto.Equal(svc.Notification(svc.Outbox[0]), want) {
-			t.Fatalf("the outbox is %v, and should begin with %v", svc.Outbox, want)
+		if len(svc.WaitingNotices()) == 0 || !proto.Equal(svc.Notification(svc.WaitingNotices()[0]), want) {
+			t.Fatalf("the outbox is %v, and should begin with %v", svc.WaitingNotices(), want)
 		}
-		l.Must(&api.Command{Kind: &api.Command_Notified{Notified: svc.Outbox[0].Id}})
+		if len(svc.Outbox) > 0 {
+			t.Fatal("a leader of version 0.3.0 would send these without end")
+		}
+		l.Must(&api.Command{Kind: &api.Command_Notified{Notified: svc.WaitingNotices()[0].Id}})
 	}
 }
 

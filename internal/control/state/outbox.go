@@ -132,6 +132,7 @@ func (svc *Service) Notification(notice *api.Notice) *api.Notification {
 // readdressNotices takes the receivers of a file that is being applied. An address that replaces another gets what waits for that one,
 // since that is how a password or a misspelt name is corrected. What waits for a receiver that has no successor is dropped, on record.
 func (s *State) readdressNotices(svc *Service, by string, receivers []string) {
+	svc.Outbox, svc.OutboxLeft = slices.Concat(svc.OutboxLeft, svc.Outbox), nil
 	successors, before := successorsOf(svc.Spec.Notify, receivers), len(svc.Outbox)
 	for i, notice := range svc.Outbox {
 		if next := successors[notice.Url]; next != "" {
@@ -175,8 +176,17 @@ func (svc *Service) DroppedNotices() (dropped uint32) {
 	return dropped
 }
 
+// WaitingNotices returns the webhooks that have yet to be delivered, also if the service has been deleted.
+func (svc *Service) WaitingNotices() []*api.Notice {
+	if len(svc.OutboxLeft) > 0 {
+		return slices.Concat(svc.OutboxLeft, svc.Outbox)
+	}
+	return svc.Outbox
+}
+
 func (svc *Service) notified(id string) {
-	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return n.Id == id })
+	delivered := func(n *api.Notice) bool { return n.Id == id }
+	svc.Outbox, svc.OutboxLeft = slices.DeleteFunc(svc.Outbox, delivered), slices.DeleteFunc(svc.OutboxLeft, delivered)
 }
 
 // windUp records that a receiver or the forge has been told something of a deleted service, and reports whether the command says that.

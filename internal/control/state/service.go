@@ -243,6 +243,7 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	}
 	s.leaveForge(svc)
 	s.completeNotices(svc)
+	svc.Outbox, svc.OutboxLeft = nil, slices.Concat(svc.OutboxLeft, svc.Outbox)
 	svc.dropReleases(func(*api.Release) bool { return true })
 	svc.Deleted, svc.Builds, svc.FrozenBecause, svc.Loss = true, nil, "", nil
 	svc.Commits, svc.DroppedHolds, svc.Head, svc.Next = nil, nil, "", nil
