@@ -209,8 +209,21 @@ const dataLinkEnv = "FLEETWAVE_DATA_LINK"
 
 // stopFormerPrograms drains the programs that this host has left running from another data folder. No goal would reach them, and they
 // would keep their ports, or run beside programs that must be alone.
+// A machine that has been enrolled under another name is known by its address or its identity folder.
 func stopFormerPrograms(ctx context.Context, dir string, config Config) (err error) {
-	link := supervisor.RunPath(fmt.Sprintf("host %s of %x", config.Identity.Node().Name, config.Identity.FleetFingerprint()))
+	node := config.Identity.Node()
+	identityDir, _ := filepath.Abs(config.Identity.Dir())
+	for _, host := range []string{node.Name, "at " + cmp.Or(node.Address, node.Name), "in " + identityDir} {
+		link := supervisor.RunPath(fmt.Sprintf("host %s of %x", host, config.Identity.FleetFingerprint()))
+		if err = errors.Join(err, takeOverLink(ctx, link, dir, config)); ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+// takeOverLink points a link at the data folder, once it has drained the one that the link leads to.
+func takeOverLink(ctx context.Context, link, dir string, config Config) (err error) {
 	if former, _ := os.Readlink(link); former != "" && former != dir {
 		stopping, stopped := context.WithCancel(ctx)
 		defer stopped()

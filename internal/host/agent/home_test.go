@@ -2,6 +2,7 @@ package agent
 
 import (
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -31,4 +32,21 @@ func TestAProgramIsStartedAgainIfItsHomeComesIntoUseWhileItStarts(t *testing.T) 
 		r.await(api.Fact_KIND_HEALTHY, release.Id)
 	}
 	supervisortest.Eventually(t, "a program has started that sees the write", func() bool { return r.starts("informed") == 1 })
+}
+
+func TestARenamedHostStopsTheProgramsOfItsFormerDataFolder(t *testing.T) {
+	former, next := t.TempDir(), t.TempDir()
+	t.Cleanup(func() { check(StopPrograms(former)) })
+	r := newRigOn(t, former)
+	r.serve("v1")
+	program := r.programPID()
+	r.stopAgent(syscall.SIGTERM)
+	renamed := &api.Node{Name: "h2", Role: api.Role_ROLE_HOST, Region: "east", Number: 2, Address: r.host.Address}
+	r.dir, r.data = t.TempDir(), next
+	check(r.fleet.Identity(renamed).SaveTo(r.dir))
+	r.startAgent()
+	r.relay.await(t, "a report", func() bool { return r.relay.report != nil })
+	if r.stopAgent(syscall.SIGTERM); r.seen.Alive(program) {
+		t.Error("the program runs on, out of the agent's reach")
+	}
 }

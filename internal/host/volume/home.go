@@ -42,6 +42,10 @@ func HomeIn(usersDir string, id uint32) string {
 func (k *Keeper) findHome(id uint32, idle bool) string {
 	defer k.lock("", fmt.Sprint(id))()
 	inData, home := HomeIn(UsersDir(k.DataDir), id), filepath.Join(k.homes(), fmt.Sprint(id))
+	// If the identity folder has moved, a home stays where it is, and a link in its new place leads there.
+	if former, _ := os.Readlink(home); isDir(former) {
+		home = former
+	}
 	switch {
 	case isDir(home):
 	case isMountPoint(k.IdentityDir) && !k.identityCanHoldHomes():
@@ -54,7 +58,10 @@ func (k *Keeper) findHome(id uint32, idle bool) string {
 		}
 	default:
 		if former, _ := os.Readlink(inData); isDir(former) {
-			return former // The identity folder has moved.
+			if atomicfile.EnsureDir(filepath.Dir(home), 0o711) == nil {
+				setLink(home, former)
+			}
+			return former
 		}
 		if atomicfile.EnsureDir(filepath.Dir(home), 0o711) == nil && atomicfile.MkdirAll(home, 0o700) == nil {
 			_ = os.Lchown(home, int(id), int(id))
@@ -68,6 +75,19 @@ func (k *Keeper) findHome(id uint32, idle bool) string {
 	}
 	setLink(inData, home)
 	return home
+}
+
+// chooseHome is for a home of which the agent's data folder has a second. An agent of an earlier version makes one if it runs after that was emptied.
+func (k *Keeper) chooseHome(id uint32, lasting string) (string, error) {
+	second := HomeIn(UsersDir(k.DataDir), id)
+	switch {
+	case second == lasting || !isDir(second) || !HasKeptFiles(second):
+		return lasting, nil
+	case HasKeptFiles(lasting):
+		return "", errTwoFolders(lasting, second)
+	}
+	_ = os.Remove(lasting) // If it is empty, the next start can move the second there.
+	return second, nil
 }
 
 // moveHomesOut moves the homes that have files out of the agent's data folder.

@@ -22,6 +22,11 @@ func (v volume) link() string { return filepath.Join(v.DataDir, volumesName, v.s
 func (v volume) locateNamed(known *record) (string, error) {
 	if known != nil {
 		if now, _ := describe(known.Path); known.isSameFolder(now) {
+			// An agent of an earlier version knows no records. If one has run since, it has used the folder that the link leads to.
+			parent, _ := filepath.EvalSymlinks(v.link())
+			if used, _ := describe(filepath.Join(parent, v.data)); parent != "" && used != nil && !used.isSameFolder(now) && !IsEmpty(used.Path) {
+				return "", errTwoFolders(known.Path, used.Path)
+			}
 			return contain.FollowTrustedLinks(known.Path)
 		}
 	}
@@ -46,7 +51,7 @@ func (v volume) locateNamed(known *record) (string, error) {
 		case IsEmpty(chosen.Path):
 			chosen = candidate
 		default:
-			return "", fmt.Errorf("both %s and %s have files: move away the one that is not the service's data", chosen.Path, candidate.Path)
+			return "", errTwoFolders(chosen.Path, candidate.Path)
 		}
 	}
 	// Until a service has records, only its link says that it has had a folder.
@@ -65,6 +70,10 @@ func (v volume) locateNamed(known *record) (string, error) {
 		return "", err
 	}
 	return contain.FollowTrustedLinks(filepath.Join(place, v.service, v.data))
+}
+
+func errTwoFolders(a, b string) error {
+	return fmt.Errorf("both %s and %s have files: move away the one that is not the service's data", a, b)
 }
 
 // candidates returns the folders that exist, and an error if some place could not be searched.

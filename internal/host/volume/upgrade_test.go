@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"testing"
@@ -37,5 +38,41 @@ func TestAHomeOutlivesTheDataFolderIfTheIdentityIsAMountPoint(t *testing.T) {
 	empty(t, k.DataDir)
 	if found, _ = k.Find("db", &api.Run{}, true); !isFile(found.Home + "/orders") {
 		t.Error("the next program has lost it")
+	}
+}
+
+func TestAHomeOutlivesANewIdentityFolderAndThenAnEmptiedDataFolder(t *testing.T) {
+	needRoot(t)
+	k := newKeeper(t)
+	found, _ := k.Find("db", &api.Run{}, true)
+	writeOrders(t, found.Home)
+	k.IdentityDir = t.TempDir()
+	_, err := k.Find("db", &api.Run{}, true)
+	do(t, err)
+	empty(t, k.DataDir)
+	if found, _ = k.Find("db", &api.Run{}, true); !isFile(found.Home + "/orders") {
+		t.Error("the next program has lost it")
+	}
+}
+
+func TestTheFoldersOfAnEarlierAgentThatRanMeanwhileAreNotPassedOver(t *testing.T) {
+	needRoot(t)
+	for _, run := range []*api.Run{{}, {Data: "files"}} {
+		k := newKeeper(t)
+		found, err := k.Find("db", run, true)
+		do(t, err)
+		writeOrders(t, cmp.Or(found.Data, found.Home))
+		empty(t, k.DataDir)
+		second := k.DataDir + "/volumes/db/files"
+		if id, _ := ClaimIDs(UsersDir(k.DataDir), "db"); run.Data == "" {
+			second = HomeIn(UsersDir(k.DataDir), id)
+		}
+		writeOrders(t, second)
+		if _, err := k.Find("db", run, true); err == nil {
+			t.Errorf("a program may start without the files of %s", second)
+		}
+		do(t, os.RemoveAll(second))
+		_, err = k.Find("db", run, true)
+		do(t, err)
 	}
 }

@@ -57,7 +57,9 @@ func UsersDir(dataDir string) string {
 func (k *Keeper) Find(service string, run *api.Run, idle bool) (found Folders, err error) {
 	firstID := k.keepIDs(service, run)
 	if firstID != 0 && fleet.HasOwnHome(run) {
-		found.Home = k.findHome(firstID, idle)
+		if found.Home, err = k.chooseHome(firstID, k.findHome(firstID, idle)); err != nil {
+			return Folders{}, err
+		}
 		found.HomeInUse = HasKeptFiles(found.Home)
 	}
 	if run.GetData() == "" {
