@@ -6,7 +6,7 @@
 
 **Cause.** The fix of M10 took every file for data.
 
-**Fix.** An empty file that is hidden, or in a hidden folder other than `.local/share`, is a tool's mark. Go's telemetry counts as a cache. Going by what a program writes once it is ready was rejected: a store that saves only at its stop writes nothing while it serves (HO73). A file with contents therefore still counts, since nothing tells a tool's from a store's.
+**Fix.** An empty file that is hidden, or in a hidden folder other than `.local/share`, is a tool's mark. Pid files and a few well-known files of tools do not count either. Going by what a program writes once it is ready was rejected: a store that saves only at its stop writes nothing while it serves (HO73). Any other file with contents therefore still counts, since nothing tells a tool's from a store's.
 
 **Cost.** A store that keeps nothing but empty files in a hidden folder is not protected.
 

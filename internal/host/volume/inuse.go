@@ -7,17 +7,19 @@ import (
 	"strings"
 )
 
-// caches are the folders of a home in which tools put what they can make again.
-var caches = []string{".cache", ".npm", ".config/go/telemetry"}
+// caches are the paths of a home at which tools put what they can make again.
+var caches = []string{".cache", ".npm", ".config/go/telemetry", ".java/fonts", ".wget-hsts", ".rnd"}
 
-// HasKeptFiles reports whether a home has anything that a program could lose. Outside its caches every file counts, except for an empty
-// one that is hidden or in a hidden folder: tools leave those as marks and locks. The folder .local/share is meant for data.
+// HasKeptFiles reports whether a home has anything that a program could lose. Outside its caches every file counts, except for a pid file and
+// an empty one that is hidden or in a hidden folder: tools leave those as marks and locks.
+// The folder .local/share is meant for data.
 func HasKeptFiles(home string) (found bool) {
 	_ = fs.WalkDir(os.DirFS(home), ".", func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 		case entry.IsDir() && slices.Contains(caches, path):
 			return fs.SkipDir
+		case slices.Contains(caches, path) || strings.HasSuffix(path, ".pid"):
 		case entry.Type().IsRegular() && !isMark(path, entry):
 			found = true
 			return fs.SkipAll
