@@ -37,7 +37,7 @@ These have scripts in [knownbugs/finds](../knownbugs/finds), and not folders.
 | Bug | One history | The other | Safe side | Could it know more? |
 |---|---|---|---|---|
 | K24, M1 | The bad build holds a lock that the earlier one needs. | It has migrated the database, and the earlier one starts nowhere. | Keep it serving, and name the order that stops it. | Only from a host without the bad build, and after a success there is none. |
-| K25, M2 | It holds a lock. | It has migrated a database that the witness does not use. | Believe the witness for one host. | A witness of the same region would settle a regional database, but not one for each rack, and a small service has none. |
+| K25, M2 | It holds a lock. | It has migrated a database that the witness does not use. | Believe the witness for one host. | A witness of the same region [is preferred](bugs/K25-a-start-in-another-region-misled.md). It shows nothing of a database for each rack, and a small service has none. |
 | K26, M9 | The program is saving. | It hangs. | Wait, and name the order that kills it. That now works in a frozen service too ([HO18](bugs/HO18-a-dismissed-host-ignored-a-stated-drain.md)). | One that saves over a stalled network uses no CPU and no disk either. |
 | M12 | The build was withdrawn while the host was off. | It was not. | Start it, as the brief demands of a host that is cut off. | No message reaches it, by the premise. |
 

@@ -106,6 +106,9 @@ func (q *inquiry) releaseMore(keepers, healthy, present *roaring.Bitmap) {
 
 // beginRound challenges the next of the healthy hosts. Rounds that show nothing grow longer.
 func (w *wayBack) beginRound(svc *state.Service, q *inquiry, keepers, healthy *roaring.Bitmap) {
+	if !q.released.Intersects(healthy) {
+		healthy = w.nearest(healthy, roaring.And(keepers, q.released))
+	}
 	witnesses := roaring.New()
 	for i := range startWitnesses {
 		host, _ := healthy.Select(uint32((q.rounds*startWitnesses + i) % count(healthy)))
@@ -115,6 +118,17 @@ func (w *wayBack) beginRound(svc *state.Service, q *inquiry, keepers, healthy *r
 	q.round.want(witnesses)
 	q.rounds, q.keptBefore = q.rounds+1, keepers
 	q.roundEnds = w.now() + fleet.Millis(q.release.GetRun().GetHealth().GetStartTimeoutMs()) + fleet.RetryPause(w.now()-q.began)
+}
+
+// nearest returns the witnesses of the keepers' region, or all of them if it has none. Until a stop has helped somebody, the fault may be
+// in a database that only this region uses.
+func (w *wayBack) nearest(witnesses, keepers *roaring.Bitmap) *roaring.Bitmap {
+	for _, region := range w.state.Regions() {
+		if region.Hosts.Intersects(keepers) && region.Hosts.Intersects(witnesses) {
+			return roaring.And(region.Hosts, witnesses)
+		}
+	}
+	return witnesses
 }
 
 func (w *wayBack) takeProofs(batch *api.ProofBatch) {

@@ -92,3 +92,24 @@ func TestAStartShowsNothingOfAFailureThatCameAfterIt(t *testing.T) {
 		t.Errorf("%v may stop", got)
 	}
 }
+
+func TestTheFirstWitnessesAreOfTheKeepersRegion(t *testing.T) {
+	f := newStuckFleet(t, 12)
+	f.keepers, f.healthy = roaring.BitmapOf(12), roaring.Flip(roaring.New(), 1, 12)
+	for i := range f.hosts {
+		f.hosts[i].mute = true // So the round stays open.
+	}
+	f.runFor(time.Second)
+	witnesses := roaring.BitmapOf(f.ask(f.stable, false).Witnesses[0].Hosts...)
+	others := 0
+	for _, region := range f.Regions() {
+		if !region.Hosts.Contains(12) {
+			if others++; region.Hosts.Intersects(witnesses) {
+				t.Errorf("of the witnesses %v, some are in %s", witnesses, region.Name)
+			}
+		}
+	}
+	if others == 0 {
+		t.Fatal("the fleet has only one region")
+	}
+}
