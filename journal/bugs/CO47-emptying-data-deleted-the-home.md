@@ -12,4 +12,4 @@
 
 **Test.** `TestUsersAndHomesOutliveTheAgentsDataFolder` in internal/host/volume.
 
-**Later** the homes of an identity folder that is a mount point went inside it, unless it is in memory or programs can get no view of their own. `TestAHomeOutlivesTheDataFolderIfTheIdentityIsAMountPoint` shows it.
+**Later** the homes of an identity folder that is a mount point were put inside it. That was undone: see [HO80](HO80-homes-inside-the-identity-folder.md).

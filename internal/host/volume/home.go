@@ -10,27 +10,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
 // Homes are beside the identity folder. That is neither emptied nor missing while the agent runs, so a service without run.data depends
 // on no further disk.
 const homesSuffix = "-homes"
-
-// homes returns the folder of homes. Beside a mount point may be a container's own files, which do not last.
-func (k *Keeper) homes() string {
-	if beside := k.IdentityDir + homesSuffix; isDir(beside) || !isMountPoint(k.IdentityDir) {
-		return beside
-	}
-	return filepath.Join(k.IdentityDir, "homes")
-}
-
-// identityCanHoldHomes reports whether the identity folder outlasts a reboot, and programs can be given a way into it that shows them no key.
-func (k *Keeper) identityCanHoldHomes() bool {
-	var disk unix.Statfs_t
-	return unix.Statfs(k.IdentityDir, &disk) == nil && disk.Type != unix.TMPFS_MAGIC && contain.CanViewReadOnly()
-}
 
 // HomeIn returns the path in a folder of users that is a user's home, or a link to it.
 func HomeIn(usersDir string, id uint32) string {
@@ -41,14 +26,14 @@ func HomeIn(usersDir string, id uint32) string {
 // the home is in the agent's data folder.
 func (k *Keeper) findHome(id uint32, idle bool) string {
 	defer k.lock("", fmt.Sprint(id))()
-	inData, home := HomeIn(UsersDir(k.DataDir), id), filepath.Join(k.homes(), fmt.Sprint(id))
+	inData, home := HomeIn(UsersDir(k.DataDir), id), filepath.Join(k.IdentityDir+homesSuffix, fmt.Sprint(id))
 	// If the identity folder has moved, a home stays where it is, and a link in its new place leads there.
 	if former, _ := os.Readlink(home); isDir(former) {
 		home = former
 	}
 	switch {
 	case isDir(home):
-	case isMountPoint(k.IdentityDir) && !k.identityCanHoldHomes():
+	case isMountPoint(k.IdentityDir): // Beside it may be a container's own files, which do not last.
 	case isDir(inData):
 		if idle || k.programsReachHomes() {
 			moveBehindLink(inData, home)
@@ -103,7 +88,7 @@ func (k *Keeper) moveHomesOut() {
 
 // programsReachHomes reports whether a running program that can reach the agent's data folder can follow a link from there to the homes.
 func (k *Keeper) programsReachHomes() bool {
-	for dir := filepath.Dir(k.homes()); dir != filepath.Dir(dir) && !isWithin(k.DataDir, dir); dir = filepath.Dir(dir) {
+	for dir := filepath.Dir(k.IdentityDir); dir != filepath.Dir(dir) && !isWithin(k.DataDir, dir); dir = filepath.Dir(dir) {
 		if info, err := os.Stat(dir); err != nil || info.Mode()&0o001 == 0 {
 			return false
 		}

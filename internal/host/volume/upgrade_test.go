@@ -3,10 +3,7 @@ package volume
 import (
 	"cmp"
 	"os"
-	"runtime"
 	"testing"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -20,25 +17,6 @@ func TestAFolderOfAnEarlierVersionIsMissedWithoutARecord(t *testing.T) {
 	do(t, k.CheckUnrecorded("db", run))
 	do(t, os.RemoveAll(run.Data), os.MkdirAll(k.IdentityDir+"/volumes/db", 0o700))
 	do(t, k.CheckUnrecorded("db", run))
-}
-
-func TestAHomeOutlivesTheDataFolderIfTheIdentityIsAMountPoint(t *testing.T) {
-	needRoot(t)
-	k := newKeeper(t)
-	onDisk, err := os.MkdirTemp("/var/tmp", "identity")
-	do(t, err)
-	defer os.RemoveAll(onDisk)
-	runtime.LockOSThread() // The thread ends with the test, and takes the mounts with it.
-	do(t, unix.Unshare(unix.CLONE_NEWNS))
-	do(t, unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""), os.MkdirAll(k.IdentityDir, 0o700), unix.Mount(onDisk, k.IdentityDir, "", unix.MS_BIND, ""))
-	defer unix.Unmount(k.IdentityDir, 0)
-	found, err := k.Find("db", &api.Run{}, true)
-	do(t, err)
-	writeOrders(t, found.Home)
-	empty(t, k.DataDir)
-	if found, _ = k.Find("db", &api.Run{}, true); !isFile(found.Home + "/orders") {
-		t.Error("the next program has lost it")
-	}
 }
 
 func TestAHomeOutlivesANewIdentityFolderAndThenAnEmptiedDataFolder(t *testing.T) {
