@@ -6,7 +6,7 @@
 
 **Cause.** A drain reached a host only within a release, and such a host is assigned none. Nor is one of a frozen service, as after the rollback in K26.
 
-**Fix.** Goals and dismissals carry the drain that the file states. It counts on a host that has left, and for a program that was being waited for when it came. Letting it count everywhere was rejected: a file that was never approved, or was rolled back, could then have stores killed.
+**Fix.** Goals and dismissals carry the drain that the file states. It counts on a host that had left when it came (see HO81), and for a program that was being waited for when it came. Letting it count everywhere was rejected: a file that was never approved, or was rolled back, could then have stores killed.
 
 **Cost.** One more field in a goal, and a new goal whenever the stated drain changes.
 

@@ -93,9 +93,9 @@ type Machine struct {
 	turn       turn
 	sentDrains map[uint64]sentDrain // by program
 	handOver   handOver
-	// newDrain says that the goal has come to state another drain, and drainStatedAt is when that was last seen.
-	newDrain      bool
-	drainStatedAt time.Duration
+	// newDrain says that the goal has come to state another drain. givenFilesDrain has the programs that the last one was meant for.
+	newDrain        bool
+	givenFilesDrain map[uint64]bool
 
 	// The choice of the last step.
 	want          *api.Release // what the host should be running; nil for nothing
@@ -144,7 +144,7 @@ func (m *Machine) Goal(signed *api.Signed, goal *api.Goal) bool {
 	if m.goal != nil && goal.Epoch <= m.goal.Epoch {
 		return false
 	}
-	m.newDrain = m.newDrain || goal.StatedDrainMs != m.goal.GetStatedDrainMs()
+	m.newDrain = m.newDrain || m.goal != nil && goal.StatedDrainMs != m.goal.StatedDrainMs
 	m.goal, m.assigned = goal, fleet.Assign(goal, m.Host)
 	m.memory.Goal, m.dirty = signed, true
 	return true

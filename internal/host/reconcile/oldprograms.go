@@ -18,10 +18,14 @@ type sentDrain struct {
 }
 
 // passOnDrain gives older programs the drain of the assigned release, so that a new drain counts in the rollout that brings it. A file that
-// has not been rolled out counts only where no rollout could bring it: on a host that has left the service, or for a wait that had begun.
+// has not been rolled out counts only if it comes during a wait that has no end, or once the host has left the service.
 func (m *Machine) passOnDrain() {
 	if m.newDrain {
-		m.newDrain, m.drainStatedAt = false, m.now
+		m.newDrain, m.givenFilesDrain = false, map[uint64]bool{}
+		for _, p := range m.supervisor.Programs {
+			stopping := p.Phase == api.Program_PHASE_DRAINING || p.DrainBeganNs != 0
+			m.givenFilesDrain[p.Id] = stopping && !fleet.DrainOf(p.Release).Stated || !fleet.Member(m.goal, m.Host)
+		}
 	}
 	sent := map[uint64]sentDrain{}
 	for _, p := range m.supervisor.Programs {
@@ -32,8 +36,7 @@ func (m *Machine) passOnDrain() {
 		if newer := fleet.DrainOf(m.assigned.Release); newer.SettingsRevision > wanted.SettingsRevision {
 			wanted = newer
 		}
-		wasAwaited := p.DrainBeganNs != 0 && time.Duration(p.DrainBeganNs) <= m.drainStatedAt
-		if stated := m.goal.StatedDrainMs; stated != 0 && fleet.HasData(p) && (wasAwaited || !fleet.Member(m.goal, m.Host)) {
+		if stated := m.goal.StatedDrainMs; stated != 0 && fleet.HasData(p) && m.givenFilesDrain[p.Id] {
 			wanted = &api.Drain{Ms: stated, Stated: true, SettingsRevision: wanted.SettingsRevision}
 		}
 		if m.goal.Service == fleet.AgentService || wanted.Ms == has.Ms && wanted.Stated == has.Stated {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func TestAnEarlierSupervisorIsReplacedBeforeItStopsAProgramWithData(t *testing.T) {
@@ -62,6 +63,7 @@ func TestAFileThatStatesADrainEndsAWaitThatNoRolloutReaches(t *testing.T) {
 	}{{"deleted", true, true}, {"stable=A@", true, true}, {"stable=A@", false, false}} {
 		w := newWorld(t)
 		w.play("holds A@; goal 1 stable=A@; drains slowly; goal 2 " + c.goal)
+		w.program("A@").Release.Run.DrainMs = fleet.DefaultDrain.Milliseconds()
 		if c.awaited {
 			w.program("A@").DrainBeganNs = int64(w.now)
 		}
@@ -72,6 +74,20 @@ func TestAFileThatStatesADrainEndsAWaitThatNoRolloutReaches(t *testing.T) {
 		actions, _ := w.m.Step(w.now)
 		if slices.ContainsFunc(actions, func(a Action) bool { return a.Order.GetSetDrain().GetDrain().GetMs() == 2000 }) != c.passedOn {
 			t.Errorf("%+v does not hold", c)
+		}
+	}
+}
+
+func TestADrainThatWasNeverRolledOutDoesNotCountAtALaterDeletion(t *testing.T) {
+	w := newWorld(t)
+	w.play("holds A@; goal 1 stable=A@")
+	for _, words := range [][]string{{"2", "stable=A@"}, {"3", "deleted"}} {
+		goal := parseGoal(words)
+		goal.StatedDrainMs = 1000
+		w.m.Goal(new(api.Signed), goal)
+		actions, _ := w.m.Step(w.now)
+		if slices.ContainsFunc(actions, func(a Action) bool { return a.Order.GetSetDrain() != nil }) {
+			t.Errorf("the goal %v changes the program's drain", words)
 		}
 	}
 }
