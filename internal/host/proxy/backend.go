@@ -40,6 +40,8 @@ type Backend struct {
 type links struct {
 	upgrades, http2 *http.Transport
 	idle            pool
+	// protocolErrors counts the HTTP/2 streams that the program has reset with that code.
+	protocolErrors atomic.Int64
 }
 
 // NewBackend returns the backend of a program with the given settings.
@@ -65,6 +67,11 @@ func (b *Backend) linksFor(ctx context.Context) *links {
 		l = &links{upgrades: b.newTransport(), http2: b.newTransport(), idle: pool{dial: b.Dial}}
 		l.http2.Protocols = new(http.Protocols)
 		l.http2.Protocols.SetUnencryptedHTTP2(true)
+		l.http2.HTTP2 = &http.HTTP2Config{CountError: func(kind string) {
+			if kind == "recv_rststream_PROTOCOL_ERROR" {
+				l.protocolErrors.Add(1)
+			}
+		}}
 		b.links[origin] = l
 	}
 	return b.links[origin]

@@ -43,6 +43,19 @@ func TestTheStartOfAnAnswerDoesNotWaitForItsEnd(t *testing.T) {
 }
 
 func TestARequestThatTheProgramHasNotTakenIsSentAgain(t *testing.T) {
+	if echo := postAfter(t, func(f *http2.Framer, _ uint32) error { return f.WriteGoAway(0, http2.ErrCodeNo, nil) }); echo != "x" {
+		t.Errorf("the client got %q", echo)
+	}
+}
+
+func TestARequestThatTheProgramMayHaveTakenIsNotSentAgain(t *testing.T) {
+	if postAfter(t, func(f *http2.Framer, id uint32) error { return f.WriteRSTStream(id, http2.ErrCodeProtocol) }) == "x" {
+		t.Error("the program got the request twice")
+	}
+}
+
+// postAfter posts "x" over HTTP/2 to a program that turns its first request down, and echoes later ones.
+func postAfter(t *testing.T, turnDown func(f *http2.Framer, stream uint32) error) string {
 	renewed := false
 	dial := clientsOf(t, api.Run_FRONT_HTTP, func(conn *net.TCPConn) {
 		_, _ = io.ReadFull(conn, make([]byte, len(http2.ClientPreface)))
@@ -55,7 +68,7 @@ func TestARequestThatTheProgramHasNotTakenIsSentAgain(t *testing.T) {
 			}
 			if !renewed {
 				renewed = true
-				_ = frames.WriteGoAway(0, http2.ErrCodeNo, nil) // The front then hangs up.
+				_ = turnDown(frames, data.StreamID) // The front then hangs up.
 				continue
 			}
 			const status200 = 0x88
@@ -71,7 +84,6 @@ func TestARequestThatTheProgramHasNotTakenIsSentAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer answer.Body.Close()
-	if echo, _ := io.ReadAll(answer.Body); string(echo) != "x" {
-		t.Errorf("the client got %s: %q", answer.Status, echo)
-	}
+	echo, _ := io.ReadAll(answer.Body)
+	return string(echo)
 }

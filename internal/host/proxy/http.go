@@ -213,8 +213,15 @@ func (e *exchange) pass(r *http.Request) error {
 	case r.ProtoMajor == 2:
 		if r.ContentLength != 0 {
 			e.tape, r = &tape{source: e.body}, r.WithContext(r.Context())
-			r.GetBody = e.tape.rewind
-			r.Body, _ = r.GetBody()
+			r.Body, _ = e.tape.rewind()
+			before := e.links.protocolErrors.Load()
+			r.GetBody = func() (io.ReadCloser, error) {
+				// The transport would repeat a request after one of those too, although the program may have acted on it.
+				if e.links.protocolErrors.Load() != before {
+					return nil, errNotKept
+				}
+				return e.tape.rewind()
+			}
 		}
 		return e.passToTransport(exactHTTP2{e.links.http2}, r)
 	case httpguts.HeaderValuesContainsToken(r.Header["Connection"], "Upgrade") && r.Header.Get("Upgrade") != "" && r.ContentLength == 0:
