@@ -81,7 +81,8 @@ func dropIdleMarks(s *api.Service) {
 	s.Run.DrainStated = s.Run.DrainStated && mayHaveData && Millis(s.Run.DrainMs) == DefaultDrain
 }
 
-// UrgentHandOver is how long a supervisor has to give way to another, when a switch waits for that. It is then killed.
+// UrgentHandOver is how long a supervisor has to give way to another, when a stop waits for that. It is then killed. With a client
+// that stays, it needs one drain and a short pause.
 func UrgentHandOver(serving *api.Run) time.Duration {
-	return min(Millis(serving.GetDrainMs())/2, 2*time.Minute)
+	return min(Millis(serving.GetDrainMs())+5*time.Second, 2*time.Minute)
 }

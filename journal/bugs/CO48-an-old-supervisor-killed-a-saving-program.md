@@ -6,7 +6,7 @@
 
 **Cause.** Supervisors follow their agent only after some minutes, and stop programs by their own rules until then. The same made one of 0.3.0 ignore a newer drain (HO8).
 
-**Fix.** A supervisor says that it has the present rules. Any other is told to hand over before a program with data is stopped, and is killed if it has not after half of the drain, or two minutes. Its successor adopts the program. `fleetwave drain` kills such a supervisor at once, and stops the program itself. Where the program would not outlive the supervisor, the stop goes ahead as before.
+**Fix.** A supervisor says that it has the present rules. Any other is told to hand over before a program with data is stopped, and is killed if it has not after one drain and 5 s, or two minutes. Its successor adopts the program. `fleetwave drain` does the same. Where the program would not outlive the supervisor, the stop goes ahead as before.
 
 **Cost.** The first such switch after an upgrade can take that much longer, and a kill breaks the connections in the old proxy.
 

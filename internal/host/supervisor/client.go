@@ -418,8 +418,8 @@ func Stop(ctx context.Context, dir string) error {
 func orderExit(ctx context.Context, conn *net.UnixConn, dir string) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if mayKillWhileSaving(conn, dir) && killIfOutlived(dir) {
-		return nil // The caller then drains the program itself.
+	if mayKillWhileSaving(conn, dir) && outlivesItsSupervisor(dir) && replaceNow(conn, dir) {
+		return nil // The caller then finds its successor, or drains the program itself.
 	}
 	if _, err := protodelim.MarshalTo(conn, &api.SupervisorOrder{Order: &api.SupervisorOrder_Exit{Exit: true}}); err != nil {
 		return err

@@ -3,7 +3,10 @@ package supervisor
 import (
 	"bufio"
 	"context"
+	"errors"
+	"io"
 	"net"
+	"os"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -47,4 +50,17 @@ func mayKillWhileSaving(conn *net.UnixConn, dir string) bool {
 	state := new(api.SupervisorState)
 	_, err := protodelim.MarshalTo(conn, new(api.SupervisorOrder))
 	return err == nil && readMessage(bufio.NewReader(conn), state) == nil && !state.WaitsForData
+}
+
+// replaceNow is forceHandOver for a caller that is no agent. It reports whether the supervisor has gone.
+func replaceNow(conn *net.UnixConn, dir string) bool {
+	serving := readRecord(runDirOf(dir)).Serving
+	if serving == nil {
+		return false
+	}
+	_ = conn.SetDeadline(time.Now().Add(fleet.UrgentHandOver(serving.run())))
+	defer conn.SetDeadline(time.Time{})
+	_, _ = protodelim.MarshalTo(conn, &api.SupervisorOrder{Order: &api.SupervisorOrder_HandOver{HandOver: Origin}})
+	_, err := io.Copy(io.Discard, conn)
+	return !errors.Is(err, os.ErrDeadlineExceeded) || killIfOutlived(dir)
 }

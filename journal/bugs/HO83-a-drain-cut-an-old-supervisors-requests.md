@@ -1,0 +1,13 @@
+# HO83. `drain` cut the requests of an older supervisor
+
+**Found by** a tester (a model) that read the fixes for hosts.
+
+**How it showed.** Just after an upgrade, a drain or a reboot broke every request under way of a program with data.
+
+**Cause.** The fix of CO48 killed that supervisor at once.
+
+**Fix.** It is first asked to hand over, as by an agent.
+
+**Cost.** Such a drain can take two minutes longer.
+
+**Test.** The tester's script. There is no Go test, since it needs the earlier binary.
