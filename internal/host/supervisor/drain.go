@@ -33,12 +33,12 @@ const hurriedExit = 5 * time.Second
 const (
 	// shortPatience is for a program that keeps something, if nothing can serve until it has exited.
 	shortPatience = fleet.DefaultDrain / 2
-	// shutdownPatience is for any other, and for the requests of the http front, when the host is being drained.
+	// shutdownPatience is for any other when the host is being drained, and for the requests of the http front whenever nothing else serves.
 	shutdownPatience = 5 * time.Minute
 )
 
 // patienceInAPause is how long clients may put off the signal while nothing else serves. The http front waits for no idle client, so
-// its streams get longer. They can take twice this, which still leaves a rollback most of its ten minutes. Its requests are not hurried.
+// its streams get longer. They can take twice this, which still leaves a rollback most of its ten minutes.
 func (p *program) patienceInAPause() time.Duration {
 	if p.run.GetFront() == api.Run_FRONT_HTTP {
 		return 2 * time.Minute
@@ -129,8 +129,15 @@ func (s *supervisor) setDrain(p *program, drain *api.Drain) {
 	}
 }
 
-// hurryClients has a program signalled within a limit, whatever its clients do. They then have as long again.
+// hurryClients has a program signalled within a limit, whatever its clients do. They then have as long again. Requests that are known to be
+// under way have shutdownPatience.
 func (p *program) hurryClients(limit time.Duration) {
+	go func() {
+		ctx, cancel := withRunningTimeout(p.grace, shutdownPatience)
+		defer cancel()
+		<-ctx.Done()
+		p.endRequestTime()
+	}()
 	go func() {
 		for _, end := range []context.CancelFunc{p.endPatience, p.endLastClients} {
 			ctx, cancel := withRunningTimeout(p.grace, limit)
@@ -200,7 +207,7 @@ func (s *supervisor) boundDraining(newest *api.Run) {
 		if expendable {
 			p.endRequestTime()
 		}
-		showsRequests := p.run.GetFront() == api.Run_FRONT_HTTP && p.status.ReadyNs != 0 && p.backend != nil
+		showsRequests := p.hasOnlyHTTPFronts() && p.status.ReadyNs != 0 && p.backend != nil
 		if p.doomed || fleet.HasData(p.status) || !expendable && !showsRequests {
 			continue
 		}

@@ -81,3 +81,12 @@ func (p *program) hasFixedPort(number int) bool {
 	}
 	return int(p.run.GetPort()) == number
 }
+
+func (p *program) hasOnlyHTTPFronts() bool {
+	for _, port := range p.run.GetPorts() {
+		if hasClients := port.GetListen() != "" || port.GetPort() != 0; hasClients && !port.GetHttp() {
+			return false
+		}
+	}
+	return p.run.GetFront() == api.Run_FRONT_HTTP
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/proxy"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 )
 
@@ -21,5 +22,19 @@ func TestANamedPortsHTTPFrontKeepsConnectionsAlive(t *testing.T) {
 	}
 	if answer.Body.Close(); answer.Close {
 		t.Error("the answer ends its connection")
+	}
+}
+
+func TestAProgramWithANamedTCPPortIsNotKilledToMakeRoom(t *testing.T) {
+	run := &api.Run{Front: api.Run_FRONT_HTTP, Ports: map[string]*api.Port{"jobs": {Listen: ":9000"}}}
+	s := new(supervisor)
+	for range 4 {
+		p := newProgram(&api.StartProgram{Release: &api.Release{Run: run}}, 0)
+		defer p.endGrace(nil)
+		p.status.Phase, p.status.ReadyNs, p.backend = api.Program_PHASE_DRAINING, 1, proxy.NewBackend("", run)
+		s.programs = append(s.programs, p)
+	}
+	if s.boundDraining(run); s.programs[0].doomed {
+		t.Error("it is to be killed, although its work on that port cannot be seen")
 	}
 }
