@@ -247,9 +247,15 @@ func linkData(link, dir string) error {
 	return os.Symlink(dir, link)
 }
 
+// dataPath returns a data folder's absolute path, as the programs that run from it know that.
+func dataPath(path string) (string, error) {
+	abs, err := filepath.Abs(path)
+	return filepath.Dir(supervisor.SpellingInUse(filepath.Join(abs, servicesDir))), err
+}
+
 // lockData makes sure that this is the only agent in the data folder, and returns its absolute path.
 func lockData(path string) (abs string, unlock func() error, err error) {
-	if abs, err = filepath.Abs(path); err != nil {
+	if abs, err = dataPath(path); err != nil {
 		return "", nil, err
 	}
 	// Programs that run as another user must be able to reach their builds.
@@ -290,7 +296,7 @@ func hasAgentFiles(dataDir string) bool {
 func StopPrograms(dataDir string) error { return stopPrograms(context.Background(), dataDir) }
 
 func stopPrograms(ctx context.Context, dataDir string) error {
-	dir, err := filepath.Abs(dataDir)
+	dir, err := dataPath(dataDir)
 	if err != nil {
 		return err
 	}

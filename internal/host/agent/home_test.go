@@ -50,3 +50,21 @@ func TestARenamedHostStopsTheProgramsOfItsFormerDataFolder(t *testing.T) {
 		t.Error("the program runs on, out of the agent's reach")
 	}
 }
+
+func TestAProgramIsAdoptedThoughTheDataFolderIsNamedByWayOfALink(t *testing.T) {
+	link := t.TempDir() + "/link"
+	r := newRig(t)
+	v1, program := r.serve("v1"), r.programPID()
+	r.stopAgent(syscall.SIGTERM)
+	killed := r.seen.Note(r.supervisorPID())
+	check(syscall.Kill(killed, syscall.SIGKILL))
+	supervisortest.Eventually(t, "the supervisor dies", func() bool { return !r.seen.Alive(killed) })
+	check(os.Symlink(r.data, link))
+	own := r.data
+	r.data = link
+	r.startAgent()
+	r.data = own
+	if r.await(api.Fact_KIND_HEALTHY, v1.Id); !r.seen.Alive(program) {
+		t.Error("the program was killed")
+	}
+}

@@ -40,16 +40,37 @@ func isOwnFolder(path string) bool {
 
 // FoldersIn returns the services' folders within parent that have a supervisor, or what one has left. The folders themselves may be gone.
 func FoldersIn(parent string) (dirs []string) {
-	if runDirOf(parent) == "" {
-		return nil
-	}
-	runDirs, _ := filepath.Glob(filepath.Join(filepath.Dir(runDirOf(parent)), "*"))
-	for _, runDir := range slices.DeleteFunc(runDirs, func(path string) bool { return !isOwnFolder(path) }) {
-		if dir := readRecord(runDir).Dir; filepath.Dir(dir) == parent && runDirOf(dir) == runDir {
-			dirs = append(dirs, dir)
+	for _, r := range allRecords() {
+		if filepath.Dir(r.Dir) == parent {
+			dirs = append(dirs, r.Dir)
 		}
 	}
 	return dirs
+}
+
+// SpellingInUse returns the path by which running supervisors know the parent of their folders. It may differ by symbolic links, and their
+// records are found only by that one.
+func SpellingInUse(parent string) string {
+	for _, r := range allRecords() {
+		if r.Owner != 0 && r.Owner == contain.OwnerOf(filepath.Join(parent, filepath.Base(r.Dir))) && r.Owner == contain.OwnerOf(r.Dir) {
+			return filepath.Dir(r.Dir)
+		}
+	}
+	return parent
+}
+
+// allRecords returns those of this user's supervisors in this network namespace.
+func allRecords() (records []*record) {
+	if runDirOf("") == "" {
+		return nil
+	}
+	runDirs, _ := filepath.Glob(filepath.Join(filepath.Dir(runDirOf("")), "*"))
+	for _, runDir := range slices.DeleteFunc(runDirs, func(path string) bool { return !isOwnFolder(path) }) {
+		if r := readRecord(runDir); runDirOf(r.Dir) == runDir {
+			records = append(records, r)
+		}
+	}
+	return records
 }
 
 // Processes returns those of the recorded programs of a service's folder.

@@ -27,9 +27,9 @@ func HomeIn(usersDir string, id uint32) string {
 func (k *Keeper) findHome(id uint32, idle bool) string {
 	defer k.lock("", fmt.Sprint(id))()
 	inData, home := HomeIn(UsersDir(k.DataDir), id), filepath.Join(k.IdentityDir+homesSuffix, fmt.Sprint(id))
-	// If the identity folder has moved, a home stays where it is, and a link in its new place leads there.
-	if former, _ := os.Readlink(home); isDir(former) {
-		home = former
+	// A link stands for a home that an operator has moved, or that has stayed beside a former identity folder.
+	if elsewhere, _ := filepath.EvalSymlinks(home); !isDir(home) && isDir(elsewhere) {
+		home = elsewhere
 	}
 	switch {
 	case isDir(home):
