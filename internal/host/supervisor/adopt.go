@@ -309,7 +309,7 @@ func (r *programRecord) order() *api.StartProgram {
 func (r *programRecord) drain(ctx context.Context, save func(*api.Program)) (exited bool) {
 	run, container, status := r.run(), r.Container.Container(), new(api.Program)
 	_ = proto.Unmarshal(r.Status, status)
-	status.HomeInUse = status.HomeInUse || r.Template.usesHome(r.order())
+	status.HomeInUse = status.HomeInUse || r.Template.usesHome(r.order(), status)
 	if !status.Signalled && !commandRuns(r.Container, run) && !fleet.HasData(status) {
 		return true
 	}
@@ -330,7 +330,7 @@ func (r *programRecord) drain(ctx context.Context, save func(*api.Program)) (exi
 			save(status)
 		}
 		if !wait.Sleep(limited, emptyPoll) {
-			status.HomeInUse = status.HomeInUse || r.Template.usesHome(r.order())
+			status.HomeInUse = status.HomeInUse || r.Template.usesHome(r.order(), status)
 			if limited = ctx; ctx.Err() != nil || fleet.MayKill(status) {
 				return false
 			}

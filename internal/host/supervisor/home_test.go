@@ -31,4 +31,14 @@ func TestAProgramIsWaitedForOnlyIfItsHomeHasFiles(t *testing.T) {
 	if r.program(store) == nil {
 		t.Error("the store was killed")
 	}
+
+	// That file is older than this program, which fails its checks.
+	r.run.Health.Command = []string{"test", "!", "-e", "sick"}
+	hung := r.serve([]string{"sh", "-c", "trap '' TERM; echo hung; exec sleep 600"})
+	r.awaitLog("hung")
+	r.touch("sick")
+	supervisortest.Eventually(r, "it is unhealthy", func() bool { return !r.program(hung.Id).GetHealthy() })
+	r.setDrain(hung.Id, &api.Drain{Ms: 100})
+	r.stop(hung.Id)
+	r.await(hung.Id, forgotten)
 }

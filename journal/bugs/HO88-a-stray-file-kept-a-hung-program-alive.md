@@ -1,0 +1,13 @@
+# HO88. A stray file in its home kept a hung program from being replaced
+
+**Found by** a tester (a model) that read the fixes for hosts.
+
+**How it showed.** A program without data hung, and its host waited for it without end.
+
+**Cause.** The fix of HO73 took any file with contents for a reason to wait.
+
+**Fix.** For a program that has failed its checks, only files that were written since it got ready count.
+
+**Cost.** A store that fails its checks, and then writes nothing for a whole drain of its only save, is killed as in 0.3.0.
+
+**Test.** `TestAProgramIsWaitedForOnlyIfItsHomeHasFiles` in internal/host/supervisor.
