@@ -14,4 +14,4 @@
 
 **Later** the front learnt to tell a request from a stream, by an upgrade or by the type of its answer. Only streams are hurried now, so a sound program's requests have half of any drain again, except at a shutdown.
 The cost is that an endless answer of another type holds a `stop-first` switch for that long, as in 0.3.0. [K46](K46-a-fourth-switch-killed-a-request.md) has the same mechanism, and its test.
-That broke the rollback's ten minutes, so requests now have [five minutes at most](HO85-an-endless-answer-held-a-rollback.md).
+That broke the rollback's ten minutes, so requests now have [four minutes at most](HO85-an-endless-answer-held-a-rollback.md).

@@ -6,8 +6,8 @@
 
 **Cause.** The second fix of HO74 hurried only the streams that it could recognise.
 
-**Fix.** In a pause, requests have five minutes at most. A slow request and an endless one look the same, so with a drain of over ten minutes either half of that or the rollback's deadline must give.
+**Fix.** In a pause, requests have four minutes at most. A slow request and an endless one look the same, so with a drain of over eight minutes either half of that or the rollback's deadline must give.
 
 **Cost.** That form of HO74 stays.
 
-**Test.** The tester's script. A Go test would take five minutes.
+**Test.** The tester's script. A Go test would take four minutes.

@@ -8,6 +8,6 @@
 
 **Fix.** For a program that has failed its checks, only files that were written since it got ready count.
 
-**Cost.** A store that fails its checks, and then writes nothing for a whole drain of its only save, is killed as in 0.3.0.
+**Cost.** A store that fails its checks, and then writes nothing for a whole drain of its only save, is killed as in 0.3.0. A hung program that keeps a log in its home is still waited for until its file states `drain`.
 
 **Test.** `TestAProgramIsWaitedForOnlyIfItsHomeHasFiles` in internal/host/supervisor.

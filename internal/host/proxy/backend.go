@@ -67,11 +67,13 @@ func (b *Backend) linksFor(ctx context.Context) *links {
 		l = &links{upgrades: b.newTransport(), http2: b.newTransport(), idle: pool{dial: b.Dial}}
 		l.http2.Protocols = new(http.Protocols)
 		l.http2.Protocols.SetUnencryptedHTTP2(true)
-		l.http2.HTTP2 = &http.HTTP2Config{CountError: func(kind string) {
-			if kind == "recv_rststream_PROTOCOL_ERROR" {
-				l.protocolErrors.Add(1)
+		l.http2.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+			conn, err := b.Dial(ctx)
+			if err != nil {
+				return nil, err
 			}
-		}}
+			return &resetCounter{Conn: conn, protocolErrors: &l.protocolErrors}, nil
+		}
 		b.links[origin] = l
 	}
 	return b.links[origin]

@@ -33,7 +33,9 @@ const hurriedExit = 5 * time.Second
 const (
 	// shortPatience is for a program that keeps something, if nothing can serve until it has exited.
 	shortPatience = fleet.DefaultDrain / 2
-	// shutdownPatience is for any other when the host is being drained, and for the requests of the http front whenever nothing else serves.
+	// requestPatience is for the requests of the http front then. It leaves a rollback most of its ten minutes.
+	requestPatience = 4 * time.Minute
+	// shutdownPatience is for any other, and for the requests of the http front, when the host is being drained.
 	shutdownPatience = 5 * time.Minute
 )
 
@@ -130,10 +132,10 @@ func (s *supervisor) setDrain(p *program, drain *api.Drain) {
 }
 
 // hurryClients has a program signalled within a limit, whatever its clients do. They then have as long again. Requests that are known to be
-// under way have shutdownPatience.
+// under way have at least requestPatience.
 func (p *program) hurryClients(limit time.Duration) {
 	go func() {
-		ctx, cancel := withRunningTimeout(p.grace, shutdownPatience)
+		ctx, cancel := withRunningTimeout(p.grace, max(limit, requestPatience))
 		defer cancel()
 		<-ctx.Done()
 		p.endRequestTime()
