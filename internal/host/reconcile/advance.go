@@ -90,7 +90,7 @@ func (m *Machine) start() {
 		}
 		return
 	}
-	if m.awaitsExit(r) {
+	if m.awaitsExit(r) || m.awaitsRoom(r) {
 		return
 	}
 	if m.folderTrouble(r) != nil {

@@ -116,3 +116,14 @@ func (m *Machine) awaitsNewSupervisor() bool {
 	}
 	return !m.reached(m.handOver.giveUp)
 }
+
+// awaitsRoom reports whether a candidate must wait for old programs to exit. The supervisor would refuse it, and that would count as a failure.
+func (m *Machine) awaitsRoom(r *api.Release) bool {
+	draining := 0
+	for _, p := range m.supervisor.GetPrograms() {
+		if p.Phase == api.Program_PHASE_DRAINING && (fleet.HasData(p) || r.GetRun().GetMaxDraining() == 0) {
+			draining++
+		}
+	}
+	return r != nil && m.supervisor.GetWaitsForData() && draining > fleet.MaxDraining(r.Run) && !includes(m.good(), r)
+}

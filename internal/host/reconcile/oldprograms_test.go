@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,5 +90,17 @@ func TestADrainThatWasNeverRolledOutDoesNotCountAtALaterDeletion(t *testing.T) {
 		if slices.ContainsFunc(actions, func(a Action) bool { return a.Order.GetSetDrain() != nil }) {
 			t.Errorf("the goal %v changes the program's drain", words)
 		}
+	}
+}
+
+func TestACandidateWaitsForRoomWithoutFailing(t *testing.T) {
+	w := newWorld(t)
+	w.supervisor.WaitsForData = true
+	w.play("holds A B C D E F; drains slowly; goal 1 stable=A; goal 2 stable=B; goal 3 stable=C; goal 4 stable=D; goal 5 stable=E")
+	if done := w.play("goal 6 stable=E candidate=F wave"); strings.Contains(done, "start build F") {
+		t.Errorf("with four programs draining:\n%s", done)
+	}
+	if done := w.play("exit A"); !strings.Contains(done, "switch to build F") {
+		t.Errorf("with three:\n%s", done)
 	}
 }

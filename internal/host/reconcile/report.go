@@ -103,6 +103,8 @@ func (m *Machine) trouble() string {
 		return m.fetchTrouble()
 	case m.folderTrouble(m.want) != nil:
 		return m.folderTrouble(m.want).Error()
+	case m.awaitsRoom(m.want):
+		return "waiting for old programs to exit: state run.max_draining to have more of them, or to have the oldest killed"
 	case m.withoutPermit:
 		return "no permit can be had; starting the last good build"
 	case m.keepsRolledBack():
