@@ -3203,10 +3203,12 @@ type ServiceRecord struct {
 	// Only version 0.1.0 used this.
 	RecipeChangedMs int64 `protobuf:"varint,232,opt,name=recipe_changed_ms,json=recipeChangedMs,proto3" json:"recipe_changed_ms,omitempty"`
 	// Counts the changes to spec. file_changes has the latest, oldest first.
-	FileVersion   uint32        `protobuf:"varint,680,opt,name=file_version,json=fileVersion,proto3" json:"file_version,omitempty"`
-	FileChanges   []*FileChange `protobuf:"bytes,681,rep,name=file_changes,json=fileChanges,proto3" json:"file_changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FileVersion uint32        `protobuf:"varint,680,opt,name=file_version,json=fileVersion,proto3" json:"file_version,omitempty"`
+	FileChanges []*FileChange `protobuf:"bytes,681,rep,name=file_changes,json=fileChanges,proto3" json:"file_changes,omitempty"`
+	// The sequence of the release that was shipped despite the present freeze.
+	DespiteFreezeSequence uint64 `protobuf:"varint,5800,opt,name=despite_freeze_sequence,json=despiteFreezeSequence,proto3" json:"despite_freeze_sequence,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -3631,6 +3633,13 @@ func (x *ServiceRecord) GetFileChanges() []*FileChange {
 	return nil
 }
 
+func (x *ServiceRecord) GetDespiteFreezeSequence() uint64 {
+	if x != nil {
+		return x.DespiteFreezeSequence
+	}
+	return 0
+}
+
 // A Loss says that an operator has restored the controllers or overruled their wait, and has yet to say what a service's hosts are to run.
 type Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4045,8 +4054,10 @@ type WaitingRelease struct {
 	ApprovedDespite string `protobuf:"bytes,5,opt,name=approved_despite,json=approvedDespite,proto3" json:"approved_despite,omitempty"`
 	// How many of its failures in the stage before came before this soak, as far as the log knows.
 	FailuresBefore uint32 `protobuf:"varint,6,opt,name=failures_before,json=failuresBefore,proto3" json:"failures_before,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The present floor is only that of a keep, which knew of no rollback, and so does not hold this release up.
+	PassesFloor   bool `protobuf:"varint,5800,opt,name=passes_floor,json=passesFloor,proto3" json:"passes_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaitingRelease) Reset() {
@@ -4119,6 +4130,13 @@ func (x *WaitingRelease) GetFailuresBefore() uint32 {
 		return x.FailuresBefore
 	}
 	return 0
+}
+
+func (x *WaitingRelease) GetPassesFloor() bool {
+	if x != nil {
+		return x.PassesFloor
+	}
+	return false
 }
 
 // Starts the rollout of a release that has passed a stage's gate.
@@ -5548,7 +5566,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x8e\x14\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xc7\x14\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -5613,7 +5631,8 @@ const file_log_proto_rawDesc = "" +
 	"forge_left\x18\x83\x02 \x01(\v2\x19.fleetwave.v1.ForgeRecordR\tforgeLeft\x12+\n" +
 	"\x11recipe_changed_ms\x18\xe8\x01 \x01(\x03R\x0frecipeChangedMs\x12\"\n" +
 	"\ffile_version\x18\xa8\x05 \x01(\rR\vfileVersion\x12<\n" +
-	"\ffile_changes\x18\xa9\x05 \x03(\v2\x18.fleetwave.v1.FileChangeR\vfileChanges\x1a<\n" +
+	"\ffile_changes\x18\xa9\x05 \x03(\v2\x18.fleetwave.v1.FileChangeR\vfileChanges\x127\n" +
+	"\x17despite_freeze_sequence\x18\xa8- \x01(\x04R\x15despiteFreezeSequence\x1a<\n" +
 	"\x0eGaveWayMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbb\x01\n" +
@@ -5653,7 +5672,7 @@ const file_log_proto_rawDesc = "" +
 	"\breverted\x18\x04 \x03(\x04R\breverted\x12\x1a\n" +
 	"\bstanding\x18\x05 \x03(\x04R\bstanding\x12+\n" +
 	"\x05named\x18\x06 \x03(\v2\x15.fleetwave.v1.ReleaseR\x05named\x12\x19\n" +
-	"\bnamed_ms\x18\a \x01(\x03R\anamedMs\"\x82\x02\n" +
+	"\bnamed_ms\x18\a \x01(\x03R\anamedMs\"\xa6\x02\n" +
 	"\x0eWaitingRelease\x12/\n" +
 	"\arelease\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12)\n" +
 	"\x05since\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x05since\x12\x1f\n" +
@@ -5662,7 +5681,8 @@ const file_log_proto_rawDesc = "" +
 	"\vfailed_soak\x18\x04 \x01(\bR\n" +
 	"failedSoak\x12)\n" +
 	"\x10approved_despite\x18\x05 \x01(\tR\x0fapprovedDespite\x12'\n" +
-	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\">\n" +
+	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\x12\"\n" +
+	"\fpasses_floor\x18\xa8- \x01(\bR\vpassesFloor\">\n" +
 	"\n" +
 	"EnterStage\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +

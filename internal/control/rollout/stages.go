@@ -139,7 +139,7 @@ func (s *service) heldAtGate(svc *state.Service, stage int, w *api.WaitingReleas
 	}
 	before := svc.Spec.Stages[stage-1].Name
 	switch failing := s.tooManyFailingIn(svc, stage-1); {
-	case svc.Running() != nil && svc.FrozenBecause == "":
+	case svc.Running() != nil && (svc.FrozenBecause == "" || svc.PassesFreeze(w.Release)):
 		return waitf("rollout %s to end", svc.Running().Id)
 	case fleet.SharesDataUnasked(svc.Spec, w.Release.Run):
 		return waitf("a release whose file states run.replace")
@@ -159,7 +159,7 @@ func (s *service) heldAtGate(svc *state.Service, stage int, w *api.WaitingReleas
 	if s.canaries.onlyLaterStageFails() && !metIncident(svc, stage, w.Release) {
 		incident = wait{} // It may be the cure, and so gets one try.
 	}
-	if held := cmp.Or(s.train.cannotStart(svc, stage), incident, s.pauseForBaseline(svc, stage)); held.what != "" {
+	if held := cmp.Or(s.train.cannotStart(svc, stage, w.Release), incident, s.pauseForBaseline(svc, stage)); held.what != "" {
 		return held
 	}
 	if held := unreadBranch(svc); held.what != "" && w.Release.Commit != "" && w.Release.Build != svc.StableIn(stage).GetBuild() {

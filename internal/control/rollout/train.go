@@ -54,7 +54,7 @@ func (t *train) depart(svc *state.Service) decision {
 	if due[len(due)-1].Rollout != "" { // Its tries would otherwise begin the pause again each time.
 		retry = cmp.Or(t.pauseForBaseline(svc, 0), retry)
 	}
-	switch held := t.cannotStart(svc, 0); {
+	switch held := t.cannotStart(svc, 0, nil); {
 	case held.what != "":
 		return decision{wait: held}
 	case t.now() < gathering.ends:
@@ -75,7 +75,7 @@ func (t *train) departWithCure(svc *state.Service) *api.Command {
 			endedMs = incident.Ended.GetFleetMs()
 		}
 	}
-	if endedMs == 0 || endedMs <= svc.Latest().GetAccepted().GetFleetMs() || cmp.Or(t.cannotStart(svc, 0), unreadBranch(svc)).what != "" {
+	if endedMs == 0 || endedMs <= svc.Latest().GetAccepted().GetFleetMs() || cmp.Or(t.cannotStart(svc, 0, nil), unreadBranch(svc)).what != "" {
 		return nil
 	}
 	for _, e := range slices.Backward(svc.Line()) {
@@ -100,7 +100,7 @@ func (t *train) departFromQueue(svc *state.Service) decision {
 		incident = cmp.Or(incident, waitf("a new commit, or the end of an incident in a later stage"))
 	}
 	abandoned := t.service(svc.Name()).abandoned.holdsTrain(svc, waiting[len(waiting)-1].Seq)
-	if held := cmp.Or(t.cannotStart(svc, 0), unreadBranch(svc), incident, abandoned, t.pauseForBaseline(svc, 0)); held.what != "" {
+	if held := cmp.Or(t.cannotStart(svc, 0, nil), unreadBranch(svc), incident, abandoned, t.pauseForBaseline(svc, 0)); held.what != "" {
 		return decision{wait: held}
 	}
 	if free := gapEnds(svc); t.now() < free {
@@ -138,13 +138,13 @@ func (t *train) failedBesideAnIncident(svc *state.Service) bool {
 }
 
 // cannotStart returns what keeps the train from starting any rollout in a stage. It is the zero wait if nothing does.
-func (t *train) cannotStart(svc *state.Service, stage int) wait {
+func (t *train) cannotStart(svc *state.Service, stage int, waiting *api.Release) wait {
 	switch shortage := t.hostShortageIn(svc, stage, svc.PendingSettings() == nil); {
-	case svc.FrozenBecause != "":
+	case svc.FrozenBecause != "" && !svc.PassesFreeze(waiting):
 		return waitf("an operator to thaw it (%s)", svc.FrozenBecause)
 	case stage == 0 && svc.LacksReplace():
 		return waitf("its file to state run.replace")
-	case t.now() < svc.FloorSettles():
+	case svc.FrozenBecause == "" && t.now() < svc.FloorSettles():
 		return waitf("builders to see whatever was merged before the thaw").until(svc.FloorSettles())
 	case t.state.CountedIn(svc, stage).IsEmpty() && stage > 0:
 		return waitf("a host to match the stage")

@@ -33,6 +33,10 @@ func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
 	s.recordLostRollbacks(svc, last, stages[0])
 	for i, stage := range slices.Backward(stages) {
 		s.adoptGoodReleases(svc, i, stage)
+		svc.Stages[i].Waiting = slices.DeleteFunc(svc.Stages[i].Waiting, func(w *api.WaitingRelease) bool {
+			stands := stages[i-1].names(w.Release) && !fleet.HasOlderSecret(stages[i-1].stable.GetRun(), w.Release.Run)
+			return w.Release.Sequence <= stage.stable.GetSequence() || !stands
+		})
 	}
 	s.refillGates(svc)
 	svc.StopFirstThrough = last.StopFirstThrough
@@ -149,7 +153,7 @@ func (s *State) recordLostRollbacks(svc *Service, last *api.Goal, first *stageIn
 func (s *State) adoptGoodReleases(svc *Service, stage int, inGoal *stageInGoal) {
 	record := svc.Stages[stage]
 	record.Good = slices.DeleteFunc(record.Good, func(r *api.Release) bool { return r.Sequence >= inGoal.stable.GetSequence() })
-	record.Waiting, record.Standing, record.Named = nil, nil, nil
+	record.Standing, record.Named = nil, nil
 	for _, r := range []*api.Release{inGoal.fallback, inGoal.stable} {
 		if r != nil {
 			previous := at(record.Good, slices.IndexFunc(record.Good, func(good *api.Release) bool { return good.Sequence < r.Sequence }))

@@ -56,6 +56,11 @@ func (s *State) raiseFloor(svc *Service) bool {
 
 // startFloor follows an order or a verdict that has stopped a new build and frozen the service.
 func (svc *Service) startFloor() {
+	for _, gate := range svc.Stages {
+		for _, w := range gate.Waiting {
+			w.PassesFloor = false
+		}
+	}
 	if svc.Spec.Source != nil {
 		svc.FloorSettlesMs, svc.UnreadSinceMs = untilThawed, 0
 	}
@@ -129,7 +134,11 @@ func (svc *Service) Obsolete(stage int, w *api.WaitingRelease) string {
 }
 
 // obsoleteBecause returns every reason, since an approval overrules only those that held when it was given.
-func (svc *Service) obsoleteBecause(stage int, release *api.Release) (reasons []string) {
+func (svc *Service) obsoleteBecause(stage int, release *api.Release) []string {
+	return append(svc.faultsOfBuild(stage, release), svc.turnedAwayFrom(stage, release)...)
+}
+
+func (svc *Service) faultsOfBuild(stage int, release *api.Release) (reasons []string) {
 	stable := svc.StableIn(stage)
 	if release.Build == stable.GetBuild() || len(svc.Commits) == 0 {
 		return nil
@@ -150,7 +159,8 @@ func (svc *Service) obsoleteBecause(stage int, release *api.Release) (reasons []
 		}
 	}
 	// A stage that has the release's commit already is being taken back on purpose.
-	if floor := svc.Commit(svc.Floor()); floor != nil && offered.tip.GetSeq() < floor.Seq && !running.Has(offered.tip) {
+	exempt := slices.ContainsFunc(svc.Stages[stage].Waiting, func(w *api.WaitingRelease) bool { return w.Release == release && w.PassesFloor })
+	if floor := svc.Commit(svc.Floor()); floor != nil && !exempt && offered.tip.GetSeq() < floor.Seq && !running.Has(offered.tip) {
 		reasons = append(reasons, fmt.Sprintf("it may have the fault that was rolled back, or predate a force push, since it is older than commit %s", fleet.Short(floor.Id)))
 	}
 	return reasons

@@ -27,7 +27,7 @@ func (svc *Service) addFreeze(operator, reason string) {
 	if svc.FrozenBecause == "" {
 		svc.FrozenBy = nil
 	}
-	svc.FrozenBecause = withReason(svc.FrozenBecause, reason)
+	svc.FrozenBecause, svc.DespiteFreezeSequence = withReason(svc.FrozenBecause, reason), 0
 	if operator != "" && !slices.Contains(svc.FrozenBy, operator) {
 		svc.FrozenBy = newest(append(svc.FrozenBy, operator), maxFreezers)
 	}

@@ -20,6 +20,7 @@ const whyForgotten = "the controllers have lost what became of it"
 
 // noteLoss has a service wait for that order. It also freezes it, since a freeze or a bar may be among what was lost.
 func (svc *Service) noteLoss(fromBackup bool) {
+	svc.DespiteFreezeSequence = 0
 	if svc.Loss == nil {
 		svc.Loss = &api.Loss{KnownEpoch: svc.Goal.GetEpoch(), KnownRevision: svc.SettingsRevision, Froze: svc.FrozenBecause == ""}
 	}
@@ -106,7 +107,7 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 	}
 	s.recallLost(svc, last, cmd.Decided)
 	if last != nil {
-		svc.startFloor() // The commits that shipped meanwhile look new, and the train must not go through them again.
+		svc.startFloorAfterLoss(barred != "")
 	}
 	svc.Loss = nil
 	if cmd.LastGoal == nil && svc.Stable() == nil {
@@ -118,12 +119,41 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 	case !loss.Froze:
 	case barred != "" && svc.Spec.Source != nil:
 		svc.FrozenBecause = "build " + fleet.Short(barred) + " was rolled back before the restore, and the branch may still have its fault"
+	case last != nil && svc.lostHold() != "":
+		svc.FrozenBecause = "hosts run a build that leaves out commit " + fleet.Short(svc.lostHold()) + ": hold it again first, or it will ship"
 	case req.Thaw && last == nil && !loss.FromBackup:
 		svc.FrozenBecause = "" // Nothing is known to be lost, so it goes on as before.
 	case req.Thaw && svc.hotfix() == nil:
 		return s.thaw(svc, by, nil)
 	}
 	return nil
+}
+
+// startFloorAfterLoss keeps the train from going through the commits that shipped meanwhile, which look new. Unless a build has been rolled
+// back, that says nothing against the releases at the gates.
+func (svc *Service) startFloorAfterLoss(rolledBack bool) {
+	var sound []*api.WaitingRelease
+	for i, gate := range svc.Stages {
+		for _, w := range gate.Waiting {
+			if !rolledBack && svc.FloorSettlesMs != untilThawed && svc.CommitByID(w.Release.Commit) != nil && svc.Obsolete(i, w) == "" {
+				sound = append(sound, w)
+			}
+		}
+	}
+	svc.startFloor()
+	for _, w := range sound {
+		w.PassesFloor = true
+	}
+}
+
+// lostHold returns a commit that the newest release leaves out for a reason that the record lacks, or is empty.
+func (svc *Service) lostHold() string {
+	for _, id := range svc.newestRelease().GetWithout() {
+		if c := svc.CommitByID(id); c == nil || !StaysOut(c) && c.Hold == nil {
+			return id
+		}
+	}
+	return ""
 }
 
 // keepRecord has hosts go to the releases on record. A rollout that is running there gets the ending that it has had since.

@@ -207,7 +207,7 @@ func orderDigest(cmd *api.Command) []byte {
 			kind.Rollback.Rollout = ""
 		}
 	case *api.Command_Steer:
-		if kind.Steer.ByService {
+		if kind.Steer.PausedBy = ""; kind.Steer.ByService { // A repeat finds the rollout resumed.
 			kind.Steer.Rollout = ""
 		}
 	case *api.Command_SetSecret: // The id stands for the value, which is encrypted differently each time.

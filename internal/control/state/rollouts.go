@@ -116,6 +116,9 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 	r.Reason, r.Policy = fleet.Line(req.Reason, maxSentenceBytes), cmp.Or(req.Policy, r.Policy)
 	r.BegunFleetMs = min(req.BegunFleetMs, s.data.Now.FleetMs)
 	svc.accept(r, changes)
+	if svc.FrozenBecause != "" {
+		svc.DespiteFreezeSequence = r.Release.Sequence
+	}
 	s.record(cmd.By, "started rollout %s of build %s to %s%s", r.Id, fleet.Short(build.Id), svc.Name(), suffix(": ", req.Reason))
 	return r, nil
 }
@@ -471,6 +474,10 @@ func (s *State) endRolledBack(svc *Service, decided *api.Stamp, cause api.Cause,
 	}
 	s.end(svc, &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: cause, Reason: reason, Decided: decided})
 	svc.ProvisionalEndings, svc.Next = append(svc.ProvisionalEndings, r.Id), nil
+	triedAgain := cause == api.Cause_CAUSE_DEADLINE || cause == api.Cause_CAUSE_STALLED || cause == api.Cause_CAUSE_INCIDENT
+	if r.PausedBy != "" && triedAgain && (r.ChosenBecause != "" || r.SettingsOnly || r.Release.Commit != "") {
+		svc.addFreeze("", fmt.Sprintf("rollout %s ended while it was paused by %s", r.Id, r.PausedBy))
+	}
 }
 
 // end writes the running rollout's ending. A running rollout has none, and only the command that ends it writes one, so an
@@ -493,9 +500,10 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 
 // stopTrain freezes a service that ships from a branch, so that the next train does not bring back what an operator has
 // just removed.
-// A service that is shipped by hand is frozen too if a gate would let the release in again. The operator is empty for a verdict.
+// A service that is shipped by hand is frozen too if a gate would let the release in again, or one that the stage has passed over.
+// The operator is empty for a verdict.
 func (svc *Service) stopTrain(r *api.Rollout, operator, reason string) {
-	if svc.Spec.Source != nil || r.StageIndex > 0 && r.Ending.GetCause() == api.Cause_CAUSE_ABORTED {
+	if svc.Spec.Source != nil || operator != "" && len(at(svc.Stages, int(r.StageIndex)).GetWaiting()) > 0 {
 		svc.addFreeze(operator, fmt.Sprintf("rollout %s was %s", r.Id, reason))
 	}
 }
@@ -510,6 +518,10 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 	case api.SteerRequest_ACTION_PAUSE:
 		did, r.PausedBy = "paused", withReason(r.PausedBy, cmd.By+suffix(": ", req.Reason))
 	case api.SteerRequest_ACTION_RESUME:
+		if req.PausedBy == "" && pausedBySeveral(r) {
+			return nil, reject(Conflict, "several operators have paused rollout %s (%s): once none of them needs that any more, "+
+				"run `fleetwave resume %[1]s --all`", r.Id, r.PausedBy)
+		}
 		did, r.PausedBy = "resumed", ""
 	case api.SteerRequest_ACTION_PROMOTE:
 		if OpenWave(r).GetReached() == nil || InLastWave(r) {

@@ -209,6 +209,9 @@ func (svc *Service) setStages(next []*api.RolloutStage) {
 		return
 	}
 	last := svc.Stages[svc.lastStage()]
+	if stable := svc.Stable(); stable != nil && stable.Id == at(last.Good, 0).GetId() { // It may be of a later commit.
+		last.Good = withRelease(last.Good, stable)
+	}
 	svc.Stages = nil
 	for range max(1, len(next)) {
 		svc.Stages = append(svc.Stages, &api.StageRecord{
@@ -269,8 +272,8 @@ func (svc *Service) joinGate(stage int, release *api.Release, since *api.Stamp) 
 		gate.Waiting = slices.Delete(gate.Waiting, obsolete, obsolete+1)
 	}
 	if len(gate.Waiting) >= maxWaiting {
-		// The newcomer replaces the newest that nobody has approved. The oldest stay, or no soak would ever end.
-		drop := 0
+		// The newcomer replaces the newest that nobody has approved, or else the newest. The oldest stay, or no soak would ever end.
+		drop := len(gate.Waiting) - 1
 		for i, w := range gate.Waiting {
 			if w.ApprovedBy == "" {
 				drop = i
@@ -321,7 +324,7 @@ func (s *State) enterStage(svc *Service, enter *api.EnterStage) (*api.Rollout, e
 	switch {
 	case w == nil || svc.NeedsApproval(stage, w) || svc.Obsolete(stage, w) != "" || s.data.Now.FleetMs < svc.SoakEndsMs(stage, w):
 		return nil, reject(Conflict, "release %d of %s has not passed the gate of stage %d", enter.Sequence, svc.Name(), stage+1)
-	case svc.Running() != nil || svc.FrozenBecause != "":
+	case svc.Running() != nil || svc.FrozenBecause != "" && !svc.PassesFreeze(w.Release):
 		return nil, reject(Conflict, "%s is frozen, or has a running rollout", svc.Name())
 	}
 	r, err := s.newRollout(svc, stage, "stages", proto.CloneOf(w.Release))

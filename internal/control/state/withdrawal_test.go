@@ -36,6 +36,15 @@ func entered(l *Log, stage int, sequence uint64) string {
 	return id
 }
 
+// overruleGate approves a release by name, if the first stage has gone back from it.
+func overruleGate(l *Log, stage int, sequence uint64) {
+	for _, w := range l.Svc().Stages[stage].Waiting {
+		if w.Release.Sequence == sequence && strings.Contains(l.Svc().Obsolete(stage, w), "gone back") {
+			l.Must(approvalOf(w.Release))
+		}
+	}
+}
+
 func rollbackOf(stage string) *api.Command {
 	return &api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Stage: stage}}}
 }
@@ -76,6 +85,7 @@ func TestAWithdrawalLeavesEachStageOnItsNewestReleaseWithoutTheFault(t *testing.
 				case step[1] == '>':
 					l.Must(succeed(entered(l, stage, sequence), 3))
 				default:
+					overruleGate(l, stage, sequence)
 					l.Must(fail(entered(l, stage, sequence), api.Cause_CAUSE_VERDICT))
 				}
 			}
@@ -132,6 +142,7 @@ func TestARecordThatLacksAnEarlierSuccessGetsItBack(t *testing.T) {
 	first.Good = slices.DeleteFunc(first.Good, func(r *api.Release) bool { return r.Sequence == 1 }) // Version 0.1.0 did this.
 	l.RestartAsReleased()
 
+	overruleGate(l, 1, 2)
 	l.Must(fail(entered(l, 1, 2), api.Cause_CAUSE_VERDICT))
 	if first, last := l.Svc().StableIn(0), l.Svc().StableIn(1); first.GetSequence() != 1 || last.GetSequence() != 1 {
 		t.Errorf("the stages run %v and %v", first, last)

@@ -203,7 +203,9 @@ func (o *operator) steer(ctx, during context.Context) error {
 	switch took := order(action); {
 	case action == api.SteerRequest_ACTION_PAUSE:
 		wait.Sleep(during, between(o.rng, 0, 3))
-		order(api.SteerRequest_ACTION_RESUME)
+		if resumed := order(api.SteerRequest_ACTION_RESUME); took && !resumed {
+			return o.thaw(ctx) // The rollout has ended, and its pause may have become a freeze.
+		}
 	case action == api.SteerRequest_ACTION_ABORT && took && (o.HasSource() || len(o.Stages) > 0):
 		return o.thaw(ctx) // Aborting a train freezes it, as a rollback does.
 	}

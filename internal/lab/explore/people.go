@@ -3,6 +3,7 @@ package explore
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -208,6 +209,13 @@ func (p *people) keepActing() {
 func (p *people) repair() {
 	p.pass(30 * time.Second)
 	p.thaw()
+	if p.service().Running().GetPausedBy() != "" { // Nobody resumes it, so its pause becomes a freeze.
+		p.every(4*time.Second, func() {
+			if strings.Contains(p.service().FrozenBecause, "while it was paused") {
+				p.thaw()
+			}
+		})
+	}
 	p.repairSettings()
 	p.mergeFix()
 }

@@ -306,14 +306,18 @@ func (a *app) printHowToRetry(now *api.GetServiceResponse) {
 func (a *app) steerCommands() []*cobra.Command {
 	steer := func(action api.SteerRequest_Action, short, outcome string) *cobra.Command {
 		var reason string
+		var all bool
 		verb := strings.ToLower(strings.TrimPrefix(action.String(), "ACTION_"))
 		c := a.order(verb+" SERVICE|ROLLOUT", short, func(ctx context.Context, key string, args []string) error {
 			r, err := a.findRollout(ctx, args[0])
 			if err != nil {
 				return refusedError(err)
 			}
-			if r, err = a.client.Steer(ctx,
-				&api.SteerRequest{Key: key, Rollout: r.Id, Action: action, Reason: reason, ByService: args[0] == r.Service}); err != nil {
+			request := &api.SteerRequest{Key: key, Rollout: r.Id, Action: action, Reason: reason, ByService: args[0] == r.Service}
+			if all {
+				request.PausedBy = r.PausedBy
+			}
+			if r, err = a.client.Steer(ctx, request); err != nil {
 				return orderError(err, key)
 			}
 			return a.show(r, func() {
@@ -324,6 +328,9 @@ func (a *app) steerCommands() []*cobra.Command {
 			})
 		})
 		reasonFlag(c, &reason)
+		if action == api.SteerRequest_ACTION_RESUME {
+			c.Flags().BoolVar(&all, "all", false, "resume although several operators have paused the rollout")
+		}
 		return a.onService(c)
 	}
 	return []*cobra.Command{
