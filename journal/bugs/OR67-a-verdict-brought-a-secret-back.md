@@ -8,6 +8,6 @@
 
 **Fix.** Any rollback does, so the secret then rolls out by itself. Hosts cannot keep it at once: a build that crashes after a minute, and a wrong password that is first used after a minute, give the same reports. In the second case every host would stay down.
 
-**Cost.** Hosts have the old value until that rollout, which in a frozen service is after the thaw. If the stable build cannot work with the secret, it is rejected and must be set again.
+**Cost.** Hosts have the old value until that rollout, which in a frozen service is after the thaw. If the stable build cannot work with the secret, it is held again (OR80).
 
 **Test.** `state.TestAHeldSecretThatHasWorkedOutlastsAVerdictOnItsBuild`

@@ -325,3 +325,17 @@ func TestARollbackOfSettingsUncoversNoOlderFileThatHasThem(t *testing.T) {
 		t.Errorf("hosts run %v, and %v are due", l.Svc().Stable(), l.Svc().DueChanges())
 	}
 }
+
+func TestASecretThatOnlyTheNewBuildCanUseIsHeldAgain(t *testing.T) {
+	for _, cause := range []api.Cause{api.Cause_CAUSE_VERDICT, api.Cause_CAUSE_STALLED} {
+		l := withPasswords(t)
+		holdSecret(l, "main-2")
+		l.Must(fail(baking(l, "v2"), api.Cause_CAUSE_VERDICT))
+		l.Must(fail(settingsOpened(l), cause))
+		if l.Must(fail(baking(l, "v3"), api.Cause_CAUSE_VERDICT)); l.Svc().DueChanges() != nil {
+			t.Error("the stable build is tried with it again")
+		}
+		shipped(l, "v4")
+		wantRunning(l, "v4/main-2")
+	}
+}

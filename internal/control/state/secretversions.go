@@ -182,15 +182,18 @@ func (svc *Service) checkAbortKeepsSecrets(r *api.Rollout, cmd *api.Command) err
 	return nil
 }
 
-// stopHoldingWorkingSecrets follows any rollback of a running rollout. The secrets with which some host has been healthy go on by themselves,
-// in waves, which also shows whether they were at fault. The others may be why no host got healthy, and wait as they did before.
+// stopHoldingWorkingSecrets follows any rollback of a running rollout. The held secrets with which some host has been healthy get one try by
+// themselves, in waves. The others may be why no host got healthy, and wait as they did before.
 func (svc *Service) stopHoldingWorkingSecrets(r *api.Rollout, cmd *api.Command) {
-	if at(r.Waves, 0).GetReached() != nil {
-		svc.stopHoldingSecretsOf(r.Release)
-	}
-	for _, id := range cmd.WorkingSecrets {
-		if change := svc.changeOf(id); change != nil {
-			change.Held = false
+	triedAgain := r.ChosenBecause != "" && cmd.GetFail() != nil && cmd.GetFail().Cause != api.Cause_CAUSE_VERDICT
+	for _, ref := range fleet.SecretRefs(r.Release.Run) {
+		worked := at(r.Waves, 0).GetReached() != nil || slices.Contains(cmd.WorkingSecrets, ref.Id)
+		switch change := svc.changeOf(ref.Id); {
+		case change == nil || change.State != api.SettingsChange_STATE_WAITING || hasChange(svc.Stable(), change):
+		case change.WasHeld:
+			change.Held = change.Held || r.SettingsOnly && cmd.GetFail() != nil
+		case change.Held && worked && !triedAgain && !svc.carrying(change):
+			change.Held, change.WasHeld = false, true
 		}
 	}
 }

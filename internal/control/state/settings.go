@@ -317,6 +317,10 @@ func (svc *Service) rejectChanges(changes []*api.SettingsChange, r *api.Rollout,
 		if change.Secret != nil && slices.ContainsFunc(fleet.SecretRefs(svc.Stable().GetRun()), refersTo(change.Secret.Id)) {
 			continue // Hosts return to this very version.
 		}
+		if change.WasHeld { // The build that it was held for may need it.
+			change.State, change.Held = api.SettingsChange_STATE_WAITING, true
+			continue
+		}
 		// A secret that the stable release does not use can have no try by itself.
 		untried := !change.Alone || change.Secret != nil && svc.Stable() != nil && !svc.alters(change)
 		if len(changes) > 1 && !byOperator && untried {
