@@ -159,7 +159,8 @@ func (svc *Service) faultsOfBuild(stage int, release *api.Release) (reasons []st
 		}
 	}
 	// A stage that has the release's commit already is being taken back on purpose.
-	exempt := slices.ContainsFunc(svc.Stages[stage].Waiting, func(w *api.WaitingRelease) bool { return w.Release == release && w.PassesFloor })
+	exempt := svc.FrozenBecause != "" && svc.PassesFreeze(release) ||
+		slices.ContainsFunc(svc.Stages[stage].Waiting, func(w *api.WaitingRelease) bool { return w.Release == release && w.PassesFloor })
 	if floor := svc.Commit(svc.Floor()); floor != nil && !exempt && offered.tip.GetSeq() < floor.Seq && !running.Has(offered.tip) {
 		reasons = append(reasons, fmt.Sprintf("it may have the fault that was rolled back, or predate a force push, since it is older than commit %s", fleet.Short(floor.Id)))
 	}

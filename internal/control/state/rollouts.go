@@ -474,9 +474,8 @@ func (s *State) endRolledBack(svc *Service, decided *api.Stamp, cause api.Cause,
 	}
 	s.end(svc, &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: cause, Reason: reason, Decided: decided})
 	svc.ProvisionalEndings, svc.Next = append(svc.ProvisionalEndings, r.Id), nil
-	triedAgain := cause == api.Cause_CAUSE_DEADLINE || cause == api.Cause_CAUSE_STALLED || cause == api.Cause_CAUSE_INCIDENT
-	if r.PausedBy != "" && triedAgain && (r.ChosenBecause != "" || r.SettingsOnly || r.Release.Commit != "") {
-		svc.addFreeze("", fmt.Sprintf("rollout %s ended while it was paused by %s", r.Id, r.PausedBy))
+	if cause == api.Cause_CAUSE_DEADLINE || cause == api.Cause_CAUSE_STALLED || cause == api.Cause_CAUSE_INCIDENT {
+		svc.keepPauseOf(r)
 	}
 }
 

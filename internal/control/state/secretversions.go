@@ -256,6 +256,7 @@ func (s *State) rollBackSecret(svc *Service, cmd *api.Command, req *api.Rollback
 		s.endRolledBack(svc, w.decided, w.cause, w.reason)
 	case r != nil && hasIt(r.Release):
 		s.endRolledBack(svc, w.decided, api.Cause_CAUSE_OVERTAKEN, "its secret "+bad.Name+" was "+w.reason)
+		svc.keepPauseOf(r)
 	}
 	for _, round := range slices.Clone(svc.CanaryRounds) {
 		s.cancelRound(svc, round, "secret "+bad.Name+" was "+w.reason)

@@ -74,6 +74,13 @@ func (svc *Service) PassesFreeze(r *api.Release) bool {
 	return r != nil && r.Sequence == svc.DespiteFreezeSequence && r.Sequence != 0
 }
 
+// keepPauseOf freezes the service if a paused rollout has ended, and its release would go out again by itself.
+func (svc *Service) keepPauseOf(r *api.Rollout) {
+	if r.PausedBy != "" && (r.ChosenBecause != "" || r.SettingsOnly || r.Release.Commit != "") {
+		svc.addFreeze("", fmt.Sprintf("rollout %s ended while it was paused by %s", r.Id, r.PausedBy))
+	}
+}
+
 // pausedBySeveral reports whether more than one operator has paused a rollout.
 func pausedBySeveral(r *api.Rollout) bool {
 	operators := map[string]bool{}

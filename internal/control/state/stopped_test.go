@@ -155,3 +155,25 @@ func TestRemovingTheStagesKeepsTheNewestSuccessOfTheirRelease(t *testing.T) {
 		t.Errorf("the stable release is %v: %v", l.Svc().Stable(), err)
 	}
 }
+
+func TestAPauseOutlastsTheRollbackOfASecret(t *testing.T) {
+	l := withPasswords(t)
+	applyRun(l, true, mode("suspect"))
+	l.Must(setSecret("main", "typo"))
+	l.Must(steerBy("ann", settingsOpened(l), api.SteerRequest_ACTION_PAUSE))
+	if l.Must(rollbackBy(&api.RollbackRequest{Secret: "main"})); !strings.Contains(l.Svc().FrozenBecause, "paused by ann") {
+		t.Errorf("the service is frozen because %q", l.Svc().FrozenBecause)
+	}
+}
+
+func TestAFixThatIsShippedDespiteARollbacksFreezePassesItsFloor(t *testing.T) {
+	l := New(t, 3, nil)
+	shipCommit(l, "base")
+	inStages(l, 2)
+	shipCommit(l, "bad")
+	l.Must(rollback())
+	l.Merge("fix", "later")
+	l.Built("fix")
+	shipped(l, "fix")
+	entered(l, 1, l.Svc().Stable().Sequence)
+}
