@@ -30,4 +30,4 @@ The record stays, unless the goal shows that a part of it has been undone or rep
 ## What cannot be told
 
 A file that waited in the backup, and that hosts lack, may have been rolled back or may have been about to go out. It is shown as rejected, and can be applied again.
-A pause, an approval and a policy leave no trace in the goal. A rollout that is taken over has the policy on record, and a new deadline.
+A pause, an approval and a policy leave no trace in the goal. A rollout that is taken over has the policy on record, and a new deadline. It is paused unless it has reached all hosts (OR83).

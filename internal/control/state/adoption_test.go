@@ -175,6 +175,8 @@ func TestKeepLeavesAnEarlyWaveAndItsTurnsAsTheyAre(t *testing.T) {
 				l.Must(&api.Command{Kind: &api.Command_LetSwitch{LetSwitch: fleet.EncodeHosts(roaring.BitmapOf(1))}})
 			}
 		}))
+		rejected(l, open(running, 1), "paused")
+		l.Must(steerBy("ann", running, api.SteerRequest_ACTION_RESUME))
 		l.Must(open(running, 1))
 		l.Must(succeed(running, 3))
 	}

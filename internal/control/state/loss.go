@@ -105,6 +105,9 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 	if r := svc.Running(); r != nil && s.now() >= GiveUpAt(r) {
 		s.giveUp(svc, r)
 	}
+	if r := svc.Running(); len(r.GetWaves()) > 0 && loss.FromBackup && !req.Recorded && (!InLastWave(r) || svc.Turns.GetWaiting() != nil) {
+		r.PausedBy = cmp.Or(r.PausedBy, cmd.By+": the restore may have lost a pause") // No goal shows one.
+	}
 	s.recallLost(svc, last, cmd.Decided)
 	if last != nil {
 		svc.startFloorAfterLoss(barred != "")

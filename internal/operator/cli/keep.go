@@ -179,6 +179,11 @@ func (a *app) printKept(ctx context.Context, service string, now *api.GetService
 			}
 		}
 	}
+	if now.ActiveRollout != "" {
+		if r, _ := a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: now.ActiveRollout}); r.GetPausedBy() != "" {
+			a.printf("  Some hosts have rollout %s, which is paused until `fleetwave resume %[1]s`.", r.Id)
+		}
+	}
 	if now.FrozenBecause != "" {
 		a.printf("  It is frozen until `fleetwave thaw %s`: %s.", service, now.FrozenBecause)
 	}

@@ -10,10 +10,10 @@ def scenario():
     secret('old'), apply(service('PW: {secret: PW}')), ship('b1')
     apply(service('PW: {secret: PW}', bake='5m')), secret('new', '--hold'), ship('b2', '--detach', before=CRASH, handle=CRASH)
     expect('b2 PW=new', ended=False)
-    time.sleep(3)
+    time.sleep(3), apply(service('PW: {secret: PW}'))  # Any later rollout has no bake.
     must_fw('rollback', 'web') if CONTROL else write('/run/flags/crash', '')
     need(ever('b1', 60), 'no host went back')
-    time.sleep(20), show('status', 'web')
+    settle(20), show('status', 'web')
     return any('PW=old' in text for text in tell('at the end'))
 
 
