@@ -2710,7 +2710,9 @@ type SettingsChange struct {
 	// It has failed together with other changes, and is to be tried without them.
 	Alone bool `protobuf:"varint,10,opt,name=alone,proto3" json:"alone,omitempty"`
 	// The revisions of waiting files that this one has replaced, and whose changes it has all.
-	Contains      []uint32 `protobuf:"varint,590,rep,packed,name=contains,proto3" json:"contains,omitempty"`
+	Contains []uint32 `protobuf:"varint,590,rep,packed,name=contains,proto3" json:"contains,omitempty"`
+	// It was held, and has had or is getting one try on the stable build, since hosts were healthy with it. If that fails, it is held again.
+	WasHeld       bool `protobuf:"varint,5800,opt,name=was_held,json=wasHeld,proto3" json:"was_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2820,6 +2822,13 @@ func (x *SettingsChange) GetContains() []uint32 {
 		return x.Contains
 	}
 	return nil
+}
+
+func (x *SettingsChange) GetWasHeld() bool {
+	if x != nil {
+		return x.WasHeld
+	}
+	return false
 }
 
 // The whole replicated state, as a backup stores it.
@@ -5515,7 +5524,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\x12%\n" +
 	"\ffailed_build\x18\a \x01(\tB\x02\x18\x01R\vfailedBuild\x12\x1a\n" +
 	"\bborrowed\x18\b \x01(\bR\bborrowed\x12\x14\n" +
-	"\x05stage\x18\t \x01(\rR\x05stage\"\xbd\x03\n" +
+	"\x05stage\x18\t \x01(\rR\x05stage\"\xd9\x03\n" +
 	"\x0eSettingsChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12'\n" +
@@ -5528,7 +5537,8 @@ const file_log_proto_rawDesc = "" +
 	"\bsequence\x18\t \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05alone\x18\n" +
 	" \x01(\bR\x05alone\x12\x1b\n" +
-	"\bcontains\x18\xce\x04 \x03(\rR\bcontains\"A\n" +
+	"\bcontains\x18\xce\x04 \x03(\rR\bcontains\x12\x1a\n" +
+	"\bwas_held\x18\xa8- \x01(\bR\awasHeld\"A\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
