@@ -168,7 +168,7 @@ func TestAPauseOutlastsTheRollbackOfASecret(t *testing.T) {
 
 func TestAFixThatIsShippedDespiteARollbacksFreezePassesItsFloor(t *testing.T) {
 	l := New(t, 3, nil)
-	shipCommit(l, "base")
+	shipped(l, "base")
 	inStages(l, 2)
 	shipCommit(l, "bad")
 	l.Must(rollback())
