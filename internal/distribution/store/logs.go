@@ -20,6 +20,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -98,7 +99,7 @@ func (l *logs) WriteLog(ctx context.Context, stream *connect.ClientStream[api.Wr
 		return &api.Done{}, stream.Err()
 	}
 	name := logName(stream.Msg().Service, stream.Msg().Commit)
-	began := time.UnixMilli(cmp.Or(stream.Msg().BeganUnixMs, time.Now().UnixMilli()))
+	began := time.UnixMilli(cmp.Or(stream.Msg().BeganUnixMs, clock.Wall().UnixMilli()))
 	file, log, err := l.begin(name)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("starting a build log: %w", err))
