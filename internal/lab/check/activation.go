@@ -1,7 +1,10 @@
 package check
 
 import (
+	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -121,9 +124,12 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 	}
 	// A withdrawal makes the build before it stable again, and may have been ordered as soon as the success was there.
 	var newer []*rollout
+	goal := o
 	for _, n := range later {
-		repeats := slices.ContainsFunc(newer, n.hasTheReleaseOf)
-		if n.succeeded() && !repeats && n.ended < a.from && n.build() != o.build() && !r.mayBeRecalled(n, a.until) {
+		if !n.succeeded() || n.ended >= a.from || r.mayBeRecalled(n, a.until) {
+			continue
+		}
+		if goal = n; n.build() != o.build() && !slices.ContainsFunc(newer, n.hasTheReleaseOf) {
 			newer = append(newer, n)
 		}
 	}
@@ -131,12 +137,35 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 	couldRun := func(n *rollout) bool { return !r.mayHaveFailed(h, n, a.until) && !r.mayStillFetch(h, n, a) }
 	awaited := slices.ContainsFunc(newer, func(n *rollout) bool { return r.mayStillFetch(h, n, a) })
 	ranIt := slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == o.build() && p.started < a.forked })
-	// The fallback is the newest other build, however many settings the goal's build has had since.
-	pastFallback := slices.ContainsFunc(newer, func(n *rollout) bool { return n.build() != newer[0].build() })
+	if !goal.hasThePlaceOf(o) && !awaited {
+		return "P4", "with other data, another user or other ports than its goal, rollout " + goal.Id
+	}
+	// The fallback is the newest other build in the goal's place, however many settings the goal's build has had since.
+	inPlace := slices.DeleteFunc(slices.Clone(newer), func(n *rollout) bool { return !goal.hasThePlaceOf(n) })
+	pastFallback := slices.ContainsFunc(inPlace, func(n *rollout) bool { return n.build() != inPlace[0].build() })
 	if slices.ContainsFunc(newer, couldRun) || pastFallback && !awaited || len(newer) >= namedGoodReleases && !ranIt {
 		return "P4", "although its goal was rollout " + newer[len(newer)-1].Id
 	}
 	return "", ""
+}
+
+// hasThePlaceOf reports whether two rollouts' programs have the same data, user and ports.
+func (o *rollout) hasThePlaceOf(other *rollout) bool {
+	place := func(run *api.Run) []string {
+		parts := []string{run.GetData(), run.GetUser(), run.GetListen(), fmt.Sprint(run.GetPort())}
+		for _, mount := range slices.Sorted(slices.Values(run.GetMounts())) {
+			if strings.HasSuffix(mount, ":rw") {
+				parts = append(parts, mount)
+			}
+		}
+		for _, name := range slices.Sorted(maps.Keys(run.GetPorts())) {
+			if port := run.Ports[name]; port.Listen != "" || port.Port != 0 { // Nobody can rely on a port that is chosen at each start.
+				parts = append(parts, name, port.Listen, fmt.Sprint(port.Port))
+			}
+		}
+		return parts
+	}
+	return slices.Equal(place(o.Release.GetRun()), place(other.Release.GetRun()))
 }
 
 // mayBeRecalled reports whether a successful rollout's build may have been withdrawn or rejected by the given moment.
