@@ -126,6 +126,9 @@ func (b *Branch) Figures(step int, successes []Success, shown func(id string) *a
 		if !a.commit.Bad {
 			times = append(times, took)
 		}
+		if !a.commit.Bad && took > result.CommitLimit {
+			out.Late = append(out.Late, a.Position)
+		}
 	}
 	// Percentiles that left out the commits that never shipped would look better than the truth.
 	if len(b.Unshipped(step, successes)) == 0 {

@@ -4,6 +4,7 @@ package result
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -130,6 +131,9 @@ type Ending struct {
 	Undone []Undoing `json:"undone,omitempty"`
 }
 
+// CommitLimit is the promised time from a merge until the commit is healthy on the hosts.
+const CommitLimit = 30 * time.Minute
+
 // Commits is how a stream of commits fared.
 type Commits struct {
 	Rollouts   int   `json:"rollouts"`
@@ -143,6 +147,8 @@ type Commits struct {
 	Barred []int `json:"barred"`
 	// NeverSound has those of the commits that could not ship, because the step ended before a fault that they cannot do without was fixed.
 	NeverSound []int `json:"never_sound,omitempty"`
+	// Late has those of the commits without a fault of their own that took longer than CommitLimit.
+	Late []int `json:"late,omitempty"`
 	// SwitchesPerHost and HostsOnBadBuilds leave out the canaries.
 	SwitchesPerHost  Number `json:"switches_per_host"`
 	HostsOnBadBuilds int    `json:"hosts_on_bad_builds"`
@@ -217,6 +223,11 @@ func Median(values []float64) Number {
 func (r *Result) Write(dir string) error {
 	r.Violations = append([]string{}, r.Violations...)
 	r.Steps = append([]*Step{}, r.Steps...)
+	for i, s := range r.Steps {
+		if s.Commits != nil && len(s.Late) > 0 {
+			r.Violations = append(r.Violations, fmt.Sprintf("P9: step %d: %d sound commits took longer than %v", i+1, len(s.Late), CommitLimit))
+		}
+	}
 	r.OK = len(r.Violations) == 0
 	text, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
