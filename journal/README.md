@@ -161,6 +161,7 @@ day and a 10 GB program.
 | [checker](checker.md) | A checker that complains only with proof. |
 | [everything-mixed](everything-mixed.md) | What `chaos --mixed` found in the new judge, and in the checker. |
 | [rare-states](rare-states.md) | What tens of thousands of seeds then found in it, mostly in late fixes. |
+| [ordinary-days](ordinary-days.md) | A model of what operators were told, a generator of their days, and what the two can see. |
 | [impatient-checker](impatient-checker.md) | Programs that misbehave, a slow link without netem, and rules that do not wait for the healing. |
 | [simulator](simulator.md) | 120,000 hosts in virtual time: what is left out, and the check that this does not flatter. |
 | [one-simulator](one-simulator.md) | One driver for each role, shared by the product and by the one world that `sim` and `explore` run. |

@@ -16,12 +16,18 @@ import (
 func exploreCommand() *cobra.Command {
 	var seeds, first, replay uint64
 	var with, without []string
+	var days, shrink bool
 	cmd := &cobra.Command{
 		Use:   "explore --seeds N",
 		Short: "Run the deciding code under random faults, in virtual time",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			debug.SetGCPercent(seedsGCPercent)
+			if days && cmd.Flags().Changed("seed") {
+				return replayDay(replay, shrink)
+			} else if days {
+				return playDays(first, seeds, shrink)
+			}
 			mix, err := explore.ParseMix(with, without)
 			if err != nil {
 				return err
@@ -37,6 +43,10 @@ func exploreCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&replay, "seed", 0, "replay this one seed, and print all that happens")
 	cmd.Flags().StringSliceVar(&with, "with", nil, fmt.Sprint("give every seed these `features`, of ", explore.Features))
 	cmd.Flags().StringSliceVar(&without, "without", nil, "give no seed these `features`")
+	cmd.Flags().BoolVar(&days, "days", false, "play ordinary days, with many orders and few faults, and hold them against what operators were told")
+	cmd.Flags().BoolVar(&shrink, "shrink", false, "with --days: cut the first day that breaks each rule down to the steps that it needs")
+	cmd.MarkFlagsMutuallyExclusive("days", "with")
+	cmd.MarkFlagsMutuallyExclusive("days", "without")
 	return cmd
 }
 
@@ -65,7 +75,10 @@ func summariseSeeds(reports []explore.Report) error {
 			fmt.Printf("seed %d %v: VIOLATION %s\n", r.Seed, r.Features, r.Violations[0])
 		}
 	}
-	fmt.Printf("What happened:\n%vWhy an accusation of something sound was excused:\n%v", counts, excuses)
+	fmt.Printf("What happened:\n%v", counts)
+	if len(excuses) > 0 {
+		fmt.Printf("Why an accusation of something sound was excused:\n%v", excuses)
+	}
 	fmt.Printf("%d seeds, %d with a violation\n", len(reports), failed)
 	if failed > 0 {
 		return machine.ExitError(1)

@@ -37,6 +37,12 @@ const (
 	Culprits          = "culprits named"
 	Holds             = "commits held"
 	RevertsPushed     = "reverts"
+	Restores          = "restores"
+	RolloutsBegun     = "rollouts begun"
+	OrdersConfirmed   = "orders confirmed"
+	OrdersRefused     = "orders refused"
+	Rests             = "looks at a fleet at rest"
+	RestsMissed       = "waits for a rest that never came"
 
 	// These count the accusations of what is sound, excused or not.
 	WrongCulprits       = "wrong culprits"

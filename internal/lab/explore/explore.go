@@ -8,6 +8,8 @@
 // puts the fleet into a degraded state and demands progress while that lasts, and ends with a second storm in which some
 // hosts have slow links. All chance comes from the seed, so a seed replays exactly.
 //
+// With --days it plays the ordinary days of package day instead, which vary orders more than faults. Package told judges those.
+//
 // `fleetwave-lab incidents` is here too. It has the same fleet and checker, under a steady load and with outages only.
 package explore
 
@@ -53,7 +55,7 @@ func (w *run) report(seed uint64) Report {
 // Run plays one seed. If trace is not nil, it gets a line for everything that happens.
 func Run(seed uint64, mix Mix, trace io.Writer) Report {
 	w := newRun(seed, stormPace, trace)
-	w.drawFeatures(mix)
+	w.drawFeatures(seed, mix)
 	w.note("the features are %v", w.has)
 	w.populate(w.drawService())
 
@@ -136,7 +138,18 @@ func (w *run) drawService() fleetSize {
 }
 
 // populate starts a fleet, and defines the service.
-func (w *run) populate(size fleetSize) {
+func (w *run) populate(size fleetSize) { w.startFleet(size, w.defineService) }
+
+func (w *run) defineService() (err error) {
+	if w.has[Settings] {
+		w.spec.Run.Secrets = map[string]*api.SecretRef{secretVariable: {Name: secretName}}
+		err = w.Log.Insert(secretOrder("first"))
+	}
+	return errors.Join(err, w.Log.Insert(&api.Command{Service: serviceName, Kind: &api.Command_ApplyService{ApplyService: w.spec}}))
+}
+
+// startFleet calls define once the nodes are enrolled, and before any host runs.
+func (w *run) startFleet(size fleetSize, define func() error) {
 	node := func(role api.Role, i, region int) *api.Node {
 		return &api.Node{Name: fmt.Sprint(fleet.RoleName(role), "-", i), Role: role, Region: fmt.Sprint("region-", region)}
 	}
@@ -158,13 +171,7 @@ func (w *run) populate(size fleetSize) {
 		}
 		members = append(members, host)
 	}
-	err := w.Enrol(members)
-	if w.has[Settings] {
-		w.spec.Run.Secrets = map[string]*api.SecretRef{secretVariable: {Name: secretName}}
-		err = errors.Join(err, w.Log.Insert(secretOrder("first")))
-	}
-	define := &api.Command{Service: serviceName, Kind: &api.Command_ApplyService{ApplyService: w.spec}}
-	if err := errors.Join(err, w.Log.Insert(define)); err != nil {
+	if err := errors.Join(w.Enrol(members), define()); err != nil {
 		panic(fmt.Sprint("setting the fleet up: ", err))
 	}
 	for number := range uint32(size.hosts + size.canaries) {

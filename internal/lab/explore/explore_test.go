@@ -19,9 +19,9 @@ func TestNoSeedBreaksAPromise(t *testing.T) {
 			t.Run(fmt.Sprint("from ", part*seedsEach), func(t *testing.T) {
 				t.Parallel()
 				for seed := part * seedsEach; seed < (part+1)*seedsEach; seed++ {
-					report := Run(seed, nil, nil)
+					report := Run(seed, Mix{GoingBack: false}, nil) // That has a test of its own.
 					for _, violation := range report.Violations {
-						t.Errorf("%s; replay with `fleetwave-lab explore --seed %d`", violation, seed)
+						t.Errorf("%s; replay with `fleetwave-lab explore --without going-back --seed %d`", violation, seed)
 					}
 					lock.Lock()
 					total.Add(report.Counts)

@@ -23,8 +23,7 @@ const (
 	Settings Feature = "settings"
 	// UntidyGit has people revert by hand, merge side branches, and force-push.
 	UntidyGit Feature = "untidy-git"
-	// GoingBack has operators name a release to go back to and, with Settings, roll the secret back. No seed draws it, since
-	// that would change what every recorded seed plays. See journal/going-back.md.
+	// GoingBack has operators name a release to go back to and, with Settings, roll the secret back.
 	GoingBack Feature = "going-back"
 )
 
@@ -57,9 +56,12 @@ func (m Mix) String() string {
 	return "[" + strings.Join(names, ",") + "]"
 }
 
-func (w *run) drawFeatures(mix Mix) {
+// drawFeatures gives GoingBack to the odd seeds. To draw it would change what a recorded seed plays even without it.
+func (w *run) drawFeatures(seed uint64, mix Mix) {
 	for _, f := range Features {
-		w.has[f] = f != GoingBack && w.chance(0.5)
+		if w.has[f] = seed%2 == 1; f != GoingBack {
+			w.has[f] = w.chance(0.5)
+		}
 		if chosen, ok := mix[f]; ok {
 			w.has[f] = chosen
 		}

@@ -81,10 +81,10 @@ func (c *checker) checkOnBranch(r *api.Rollout) {
 	}
 }
 
-// goesBack reports whether an operator has ordered the very release of an earlier rollout, whose gaps were judged then.
+// goesBack reports whether an operator has ordered the very release of an earlier success, whose gaps were judged then.
 func goesBack(all []*api.Rollout, r *api.Rollout) bool {
 	return r.OrderedBy != "train" && slices.ContainsFunc(all, func(earlier *api.Rollout) bool {
-		return earlier.Id != r.Id && earlier.Release.Build == r.Release.Build && slices.Equal(earlier.Release.Without, r.Release.Without)
+		return earlier.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && earlier.Release.Build == r.Release.Build && slices.Equal(earlier.Release.Without, r.Release.Without)
 	})
 }
 

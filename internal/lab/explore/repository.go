@@ -15,7 +15,11 @@ type repository struct{ *run }
 
 func (r repository) Branch(string) []string        { return r.source.branch }
 func (r repository) Reverts(_, id string) []string { return idsOf(r.source.commits[id].reverts) }
-func (r repository) Merged(_, id string) []string  { return r.source.commits[id].merged }
+
+func (r repository) Describe(_ string, seen *api.Commit) {
+	c := r.source.commits[seen.Id]
+	seen.Subject, seen.Merged, seen.DependsOn, seen.Ignored = c.subject, c.merged, idsOf(c.needs), c.ignored
+}
 
 func (r repository) Ancestry(_, id string) (ids []string) {
 	for c := r.source.commits[id]; c != nil; c = c.parent {

@@ -92,8 +92,6 @@ type change struct {
 	// undone says that a rollout which brought it to some hosts was undone, and rejected that it was the only change in a rollout
 	// that has been shown to have failed.
 	undone, rejected bool
-	// returnedTo says that an operator has rolled the secret back to this version.
-	returnedTo bool
 }
 
 // noteChange follows the commit of an order that may change the settings.
@@ -121,9 +119,9 @@ func (c *checker) checkSecretRollback(cmd *api.Command) {
 			c.w.violate("P5", "the goal keeps the secret %s, which has been rolled back", takenBack)
 		}
 	}
-	bad, earlier := c.changes[takenBack], c.changes[c.newestSecret]
-	bad.undone, earlier.returnedTo = true, true
-	c.changes[takenBack], c.changes[c.newestSecret] = bad, earlier
+	bad := c.changes[takenBack]
+	bad.undone = true
+	c.changes[takenBack] = bad
 }
 
 func (c *checker) noteMark(mark string, fresh change) {

@@ -24,6 +24,7 @@ type defect struct {
 // A commit is one that is, or has been, on the branch.
 type commit struct {
 	id       string
+	subject  string
 	number   int
 	parent   *commit
 	mergedAt time.Duration
@@ -34,6 +35,12 @@ type commit struct {
 	reverts []*commit
 	// conflicts has the earlier changes that cannot be taken out of a tree unless this one is.
 	conflicts []*commit
+	// ignored means that it changes nothing that a build reads.
+	ignored bool
+	// droppedAt is when a force push of an ordinary day took it off the branch, or zero.
+	droppedAt time.Duration
+	// needs has the commits that its message names with Depends-On.
+	needs []*commit
 	// merged has the commits of a merge's side branch.
 	merged      []string
 	byFleetwave bool
@@ -54,6 +61,7 @@ type build struct {
 	// changes are the commits whose changes the tree has, oldest first, and unfixed are those of them whose defects it has.
 	changes, unfixed []*commit
 	defects          []*defect
+	byHand           bool
 	// pushed means that a builder has put its tree in the repository, under a ref of its own.
 	pushed bool
 	// compiles and starts are all the times that it has been built, and started on a host.
@@ -105,6 +113,8 @@ type source struct {
 	// builds is in the order in which they were first made.
 	builds  []*build
 	buildOf map[string]*build
+	// digits pads the numbers in ids. Orders that name commits need that, since no id may then begin with another.
+	digits int
 }
 
 func newSource() *source {
@@ -123,8 +133,11 @@ func (s *source) tree() *build {
 func (s *source) push(c *commit) {
 	c.number = len(s.commits) + 1
 	changes := undo(s.tree().changes, c.reverts)
-	if c.id = fmt.Sprint("revert-", c.number); c.reverts == nil {
-		c.id, changes = fmt.Sprint("commit-", c.number), append(changes, c)
+	if c.id = fmt.Sprintf("revert-%0*d", s.digits, c.number); c.reverts == nil {
+		c.id, changes = fmt.Sprintf("commit-%0*d", s.digits, c.number), append(changes, c)
+	}
+	if c.ignored {
+		changes = s.tree().changes
 	}
 	c.parent, c.build = s.head, s.buildWith(changes)
 	s.head, s.branch, s.commits[c.id] = c, append(s.branch, c.id), c
@@ -208,7 +221,7 @@ func (b *build) conflictsOfLeavingOut(leftOut []*commit) (stuck []*commit) {
 
 // buildByHand makes a program that comes from no commit. Its defect may be nil.
 func (s *source) buildByHand(d *defect) *build {
-	b := &build{}
+	b := &build{byHand: true}
 	if d != nil {
 		b.defects = []*defect{d}
 	}

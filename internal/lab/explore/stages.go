@@ -18,6 +18,10 @@ type stageOrder struct {
 	succeededAt map[releaseInStage]time.Duration
 	approved    map[releaseInStage]bool
 	succeeded   []*api.Release
+	// joined has the ids of the fallbacks, and of the releases that a rollback has left in some stage.
+	joined map[string]bool
+	// returnedTo has, in the place of releases, the secrets that `rollback --secret` has left in a stage.
+	returnedTo map[releaseInStage]bool
 }
 
 type releaseInStage struct {
@@ -25,18 +29,19 @@ type releaseInStage struct {
 	stage   int
 }
 
-// drawStages makes a stage of each region. The second follows a soak, and the third an approval.
-func (w *run) drawStages() []*api.RolloutStage {
+// stagesByRegion makes a stage of each region. The second follows a soak, and the third an approval.
+func stagesByRegion(soakMs int64) []*api.RolloutStage {
 	region := func(i int) *api.Selector {
 		return &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: []string{fmt.Sprint("region-", i)}}}}
 	}
+	return []*api.RolloutStage{{Name: "first", Hosts: region(0)}, {Name: "second", Hosts: region(1), SoakMs: soakMs}, {Name: "third", Approval: true}}
+}
+
+func (w *run) drawStages() []*api.RolloutStage {
 	w.checker.order = stageOrder{
-		stages: []*api.RolloutStage{
-			{Name: "first", Hosts: region(0)},
-			{Name: "second", Hosts: region(1), SoakMs: pick(w, []int64{0, 2000, 10_000})},
-			{Name: "third", Approval: true},
-		},
+		stages:      stagesByRegion(pick(w, []int64{0, 2000, 10_000})),
 		succeededAt: map[releaseInStage]time.Duration{}, approved: map[releaseInStage]bool{},
+		joined: map[string]bool{}, returnedTo: map[releaseInStage]bool{},
 	}
 	w.every(4*time.Second, w.tendGates)
 	return w.checker.order.stages
@@ -74,6 +79,7 @@ func (c *checker) checkStages(cmd *api.Command, rollout string) {
 	if len(o.stages) == 0 {
 		return
 	}
+	c.noteJoined(cmd)
 	switch cmd.Kind.(type) {
 	case *api.Command_Succeed:
 		r := svc.Latest()
@@ -122,8 +128,8 @@ func (c *checker) checkWithdrawnEverywhere(bad *api.Rollout) {
 	}
 }
 
-// checkStageOrder requires that a host activates only what has passed every stage and gate before its own. A withdrawal keeps the newest
-// secrets, so after one a release's code and its secrets may have passed in different releases.
+// checkStageOrder requires that a host activates only what has passed every stage and gate before its own. A withdrawal and a fallback
+// keep the newest secrets, so the code and the secrets of such a release may have passed in different releases.
 func (c *checker) checkStageOrder(h *host, release *api.Release) {
 	for stage := 1; stage <= h.stage() && !h.isCanary(); stage++ {
 		if why := c.whyNotPassed(stage, release); why != "" && !c.passedInParts(stage, release) {
@@ -136,11 +142,31 @@ func (c *checker) passedInParts(stage int, release *api.Release) bool {
 	passedWith := func(part func(*api.Release) string) bool {
 		return slices.ContainsFunc(c.order.succeeded, func(r *api.Release) bool { return part(r) == part(release) && c.whyNotPassed(stage, r) == "" })
 	}
-	if c.changes[marksOf(release.Run)[1]].returnedTo { // An operator's order takes it to every stage that had the later version.
-		return passedWith(codeOf)
+	joined := c.order.joined[fleet.ReleaseID(release.Build, release.Run)]
+	return joined && passedWith(codeOf) && (passedWith(secretsOf) || c.order.returnedTo[releaseInStage{secretsOf(release), stage}])
+}
+
+// noteJoined notes the releases in which an entry may have put code together with other secrets than it came with.
+func (c *checker) noteJoined(cmd *api.Command) {
+	svc, o := c.w.service(), &c.order
+	o.joined[svc.Goal.GetFallback().GetId()] = true
+	for _, a := range svc.Goal.GetAssignments() {
+		o.joined[a.Good.GetFallback().GetId()] = true
 	}
-	withdrawn := slices.ContainsFunc(c.w.service().Rollouts, func(r *api.Rollout) bool { return r.Withdrawal != nil })
-	return withdrawn && passedWith(codeOf) && passedWith(secretsOf)
+	if cmd.GetRollback() == nil && cmd.GetFail().GetCause() != api.Cause_CAUSE_VERDICT {
+		return
+	}
+	for i, stage := range svc.Stages {
+		left := slices.Clone(stage.Good)
+		for _, waiting := range stage.Waiting {
+			left = append(left, waiting.Release)
+		}
+		for _, r := range left {
+			if o.joined[r.Id] = true; cmd.GetRollback().GetSecret() != "" {
+				o.returnedTo[releaseInStage{secretsOf(r), i}] = true
+			}
+		}
+	}
 }
 
 func codeOf(r *api.Release) string {
@@ -152,7 +178,7 @@ func codeOf(r *api.Release) string {
 }
 
 func secretsOf(r *api.Release) (ids string) {
-	for _, ref := range fleet.SecretRefs(r.Run) {
+	for _, ref := range fleet.SecretRefs(r.GetRun()) {
 		ids += ref.Id + " "
 	}
 	return ids

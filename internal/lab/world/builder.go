@@ -97,7 +97,11 @@ func (b *builderNode) watch(service string) {
 // report gives the leader the commits of a branch that it lacks, and then says whether it lacked none.
 func (b *builderNode) report(service string, branch []string, then func(t *Term, upToDate bool)) {
 	b.call(func(t *Term, reply func(func())) {
-		record, _ := t.state.Service(service)
+		record, err := t.state.Service(service)
+		if err != nil { // It has yet to be created.
+			reply(func() { then(t, false) })
+			return
+		}
 		seen := b.changeSince(service, record.Head, branch)
 		if len(seen.GetCommits()) == 0 {
 			reply(func() { then(t, true) })
@@ -122,7 +126,7 @@ func (b *builderNode) describe(service string, ids []string) (commits []*api.Com
 			c.Reverts = reverter.Reverts(service, id)
 		}
 		if untidy, ok := b.repository.(UntidyRepository); ok {
-			c.Merged = untidy.Merged(service, id)
+			untidy.Describe(service, c)
 		}
 		commits = append(commits, c)
 	}

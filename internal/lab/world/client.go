@@ -92,3 +92,17 @@ func (p *Process) AskForBases(service string, then func(bases []string)) {
 		reply(func() { then(bases) })
 	}, nil)
 }
+
+// FleetMs reads the fleet's clock. Like Status and Where, it is for the director.
+func (t *Term) FleetMs() int64 { return t.stamp().FleetMs }
+
+// Status is the leader's answer to `fleetwave status`.
+func (t *Term) Status(service string) *api.ServiceStatus {
+	record, _ := t.state.Service(service)
+	return t.driver.Leader.Status(record)
+}
+
+// Where is the leader's answer to `fleetwave where`.
+func (t *Term) Where(commit string) (*api.GetCommitResponse, error) {
+	return t.driver.Leader.WhereInAll(t.stamp(), t.state.Services(), commit)
+}

@@ -40,6 +40,8 @@ type Log struct {
 	electAt time.Duration
 	// lostEntries stays set from a loss until a term has committed an entry.
 	lostEntries bool
+	// restored is set meanwhile if an operator caused the loss. leaps says that the next term is the first since.
+	restored, leaps bool
 	// intent is the term whose intent is durable and open, or nil. While there is one, the stores vouch for nobody.
 	intent *Term
 	// stranded is the end of a deposed leader's log that reached nobody else. It can come back until a later entry is durable.
@@ -256,6 +258,9 @@ func (l *Log) elect(c *Controller) {
 		c.forget()
 		number += termLeap
 	}
+	if l.leaps {
+		number, l.leaps = number+termLeap, false
+	}
 	c.catchUp(l.entries)
 	l.Current, l.electAt = newTerm(c, number, l.configure(c, number)), 0
 	l.w.Observer.Elected(l.Current, lost)
@@ -263,7 +268,7 @@ func (l *Log) elect(c *Controller) {
 
 // configure tells a new leader what the boot guard would. In every other term, no controller has stayed up to bound the lost time.
 func (l *Log) configure(c *Controller, term uint64) rollout.Config {
-	cfg := rollout.Config{Begin: &api.BeginTerm{LostEntries: l.lostEntries}, Secret: fleetSecret, Entropy: entropy{c.Random}}
+	cfg := rollout.Config{Begin: &api.BeginTerm{LostEntries: l.lostEntries, ByOperator: l.restored}, Secret: fleetSecret, Entropy: entropy{c.Random}}
 	if l.lostEntries && term%2 == 0 && l.shared.by != nil && len(l.entries) <= l.shared.entries {
 		elapsed := l.w.Clock.Now() - l.shared.at
 		behind := l.shared.reading + elapsed - c.fleetClock.Read(c.boot())
@@ -289,4 +294,15 @@ func (l *Log) truncate(keep int) {
 			c.replica = statelog.NewReplica()
 		}
 	}
+}
+
+// Restore stands for `fleetwave restore` from a log that ends at an index. Only the director may call it.
+func (l *Log) Restore(index uint64) {
+	for _, c := range l.Controllers {
+		c.Term.End()
+		c.forget()
+	}
+	l.Current.pending = nil
+	l.truncate(int(index))
+	l.Durable, l.intent, l.shared, l.restored, l.leaps = index, nil, sharedClock{}, true, true
 }

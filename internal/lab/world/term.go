@@ -125,7 +125,7 @@ func (t *Term) commitUpTo(n int) {
 		p := t.pending[0]
 		t.pending = t.pending[1:]
 		log.append(p.Decision)
-		log.lostEntries = false
+		log.lostEntries, log.restored = false, false
 		t.catchUp(log.entries)
 		p.done(nil, false)
 	}

@@ -9,8 +9,8 @@ import (
 // An UntidyRepository is one whose branch has merge commits, and is now and then rewritten by a force push.
 type UntidyRepository interface {
 	Repository
-	// Merged returns the commits that a merge commit brought in.
-	Merged(service, commit string) []string
+	// Describe adds to a commit what it has merged, what it needs, and whether it is ignored.
+	Describe(service string, commit *api.Commit)
 	// Ancestry returns the line of first parents that ends in a commit, oldest first, even if that is no longer on the branch.
 	Ancestry(service, commit string) []string
 }

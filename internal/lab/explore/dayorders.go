@@ -1,0 +1,151 @@
+package explore
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/lab/day"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/told"
+)
+
+// This file stands in for the command line and the controller's API, which turn a day's orders into commands.
+
+// These are how long after its step an order arrives that is late, that is a repeat, or that is a colleague's.
+const lateBy, repeatedAfter, colleagueAfter = 8 * time.Second, 12 * time.Second, 1500 * ms
+
+// order gives the order of a step, in its manner.
+func (d *dayRun) order(step day.Step) {
+	d.upload(step.Act)
+	sight := day.Sight{View: d.view(), Commits: d.source.branch, Waiting: d.heldCommits()}
+	if t := d.Log.Leader(); t != nil {
+		sight.FleetMs = t.FleetMs()
+	}
+	for _, b := range d.source.builds {
+		if b.byHand || d.stores[0].holds(b.id) {
+			sight.Builds = append(sight.Builds, b.id)
+		}
+	}
+	for i, o := range d.team.Orders(step, sight) {
+		o.GivenAt = d.model.Now()
+		delays := []time.Duration{time.Duration(i*(1+2*step.Choice)) * colleagueAfter}
+		switch step.Manner {
+		case day.Late:
+			delays[0] = lateBy
+		case day.Twice:
+			delays = append(delays, repeatedAfter)
+		}
+		for _, delay := range delays {
+			d.busyFor(delay)
+			d.after(delay, func() { d.send(o) })
+		}
+	}
+}
+
+func (d *dayRun) heldCommits() (ids []string) {
+	for _, svc := range d.Log.Truth.Services() {
+		for _, c := range svc.Commits {
+			if c.Hold != nil || c.HoldOrder != nil {
+				ids = append(ids, c.Id)
+			}
+		}
+	}
+	return ids
+}
+
+// upload makes the new program that an act ships, if it ships one.
+func (d *dayRun) upload(act day.Act) {
+	var b *build
+	switch act {
+	case day.Ship, day.ShipKilled:
+		b = d.source.buildByHand(nil)
+	case day.ShipBad:
+		b = d.source.buildByHand(&defect{kind: scenario.CrashOnStart})
+	default:
+		return
+	}
+	d.people.send(&api.Command{Kind: &api.Command_RegisterBuild{RegisterBuild: &api.RegisterBuildRequest{Build: b.id}}})
+	if d.wait(500 * ms); act != day.ShipKilled {
+		d.stores[0].add(b.id)
+	}
+}
+
+// orderField is the number of a field that no command has. It takes the position of an order in dayRun.given through the log.
+const orderField = protowire.MaxValidNumber
+
+func (d *dayRun) send(o told.Order) {
+	cmd := d.command(o)
+	if thaw := cmd.GetThaw(); thaw != nil && !thaw.ShipAgain {
+		if _, answered := d.Log.Truth.Answered(cmd); !answered && d.service().CheckMended() != nil {
+			return // The controller refuses it before the log does.
+		}
+	}
+	cmd.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, orderField, protowire.VarintType), uint64(len(d.given))))
+	d.given = append(d.given, o)
+	d.operators[o.By].Order(cmd, func(state.Result) {})
+}
+
+// orderOf returns the order that a command stands for, if an operator gave it.
+func (d *dayRun) orderOf(cmd *api.Command) (told.Order, bool) {
+	field := cmd.ProtoReflect().GetUnknown()
+	if len(field) == 0 {
+		return told.Order{}, false
+	}
+	position, _ := protowire.ConsumeVarint(field[protowire.SizeTag(orderField):])
+	return d.given[position], true
+}
+
+func (d *dayRun) command(o told.Order) *api.Command {
+	cmd := &api.Command{By: o.By, Key: o.Request.GetKey(), Service: serviceName}
+	switch r := o.Request.(type) {
+	case *api.ApplyServiceRequest:
+		cmd.RollOut, cmd.KeepOthersChanges, cmd.Kind = r.RollOut, r.KeepOthersChanges, &api.Command_ApplyService{ApplyService: r.Service}
+	case *api.SetSecretRequest:
+		return d.secretCommand(o.By, r)
+	case *api.DeleteSecretRequest:
+		cmd.Service, cmd.Kind = "", &api.Command_DeleteSecret{DeleteSecret: r}
+	case *api.StartRolloutRequest:
+		cmd.Kind = &api.Command_StartRollout{StartRollout: r}
+	case *api.RollbackRequest:
+		cmd.Kind = &api.Command_Rollback{Rollback: r}
+	case *api.ApproveRequest:
+		cmd.Kind = &api.Command_Approve{Approve: r}
+	case *api.SteerRequest:
+		cmd.Kind = &api.Command_Steer{Steer: r}
+	case told.Hold:
+		cmd.Kind = &api.Command_HoldCommit{HoldCommit: r.CommitOrder}
+	case told.Free:
+		cmd.Kind = &api.Command_FreeCommit{FreeCommit: r.CommitOrder}
+	case *api.RebuildRequest:
+		cmd.Kind = &api.Command_Rebuild{Rebuild: r}
+	case told.Freeze:
+		cmd.Kind = &api.Command_Freeze{Freeze: r.ServiceOrder}
+	case told.Thaw:
+		cmd.Kind = &api.Command_Thaw{Thaw: r.ServiceOrder}
+	case *api.LiftBarRequest:
+		cmd.Kind = &api.Command_LiftBar{LiftBar: r}
+	case *api.KeepRequest:
+		cmd.LastGoal, cmd.Kind = d.lastGoal, &api.Command_Keep{Keep: r}
+	default:
+		panic(fmt.Sprintf("no command stands for a %T", r))
+	}
+	return cmd
+}
+
+// secretCommand gives the version an id that begins with its value, by which programs behave. As in the controller, a repeat gets the
+// same id only while the first order has its receipt.
+func (d *dayRun) secretCommand(by string, r *api.SetSecretRequest) *api.Command {
+	secret := &api.Secret{Service: r.Service, Name: r.Name}
+	cmd := &api.Command{By: by, Key: r.Key, RollOut: r.RollOut, Kind: &api.Command_SetSecret{SetSecret: secret}}
+	for salt := range d.restores + 1 {
+		secret.Id = fmt.Sprintf("%s/%s/%d", r.Value, r.Key, salt)
+		if first, answered := d.Log.Truth.Answered(cmd); answered && first.Err == nil {
+			break
+		}
+	}
+	return cmd
+}

@@ -1,0 +1,73 @@
+package told
+
+import (
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// A Host is what one host really does. Canaries are left out.
+type Host struct {
+	Name  string
+	Stage int
+	// Serves is nil unless a healthy program has its clients.
+	Serves *api.Release
+}
+
+// Reports are the answers of `status`, and of `where` for the commits that are no reverts.
+type Reports struct {
+	Status *api.ServiceStatus
+	Where  []*api.GetCommitResponse
+}
+
+// AtRest looks at a fleet in which nothing is broken or under way, and that has had the time to do all that it was going to.
+func (m *Model) AtRest(v View, reports Reports, hosts []Host) {
+	if m.awaitsKeep {
+		return
+	}
+	healthy := 0
+	for _, h := range hosts {
+		if stable := v.Stages[h.Stage].Stable; h.Serves.GetId() != stable.GetId() {
+			m.violate("host-off-its-goal", "%s serves the release of rollout %q, and not that of %q", h.Name, h.Serves.GetRollout(), stable.GetRollout())
+		}
+		if h.Serves != nil {
+			healthy++
+		}
+	}
+	if said := reports.Status.GetHealth().GetHealthy(); int(said) != healthy {
+		m.violate("status-is-false", "it counts %d healthy hosts, and there are %d", said, healthy)
+	}
+	if said := reports.Status.StableBuild; said != v.Stages[0].Stable.GetBuild() {
+		m.violate("status-is-false", "it calls build %s stable", short(said))
+	}
+	for _, where := range reports.Where {
+		m.checkWhere(where, hosts)
+	}
+	if v.Stages[0].Stable != nil {
+		m.checkFileAtRest(v)
+		m.checkSecretsAtRest(v)
+	}
+}
+
+// checkWhere requires that a commit is called live exactly if every host serves a tree that has it.
+func (m *Model) checkWhere(where *api.GetCommitResponse, hosts []Host) {
+	commit, serving := where.Commit.Id, 0
+	for _, h := range hosts {
+		changes, known := m.repository.Changes(h.Serves.GetBuild())
+		if !known && h.Serves != nil {
+			return // Nobody can tell what a build that was made by hand has.
+		}
+		if slices.Contains(changes, commit) {
+			serving++
+		}
+	}
+	said := int(where.LiveHosts - where.LiveCanaryHosts)
+	switch everywhere, stands := serving == len(hosts), m.repository.Stands(commit); {
+	case where.Stage == "live" && !everywhere:
+		m.violate("falsely-live", "`where` calls %s live, and %d of %d hosts serve it", commit, serving, len(hosts))
+	case where.Stage != "live" && everywhere && stands:
+		m.violate("falsely-not-live", "every host serves %s, and `where` says %s: %s", commit, where.Stage, where.Explanation)
+	case said != serving && stands:
+		m.violate("where-miscounts", "it counts %d hosts with %s, and there are %d", said, commit, serving)
+	}
+}
