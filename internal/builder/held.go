@@ -3,6 +3,7 @@ package builder
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -83,4 +84,17 @@ func (w *watcher) readable(ctx context.Context, m *mirror, changes []*api.Change
 		}
 	}
 	return found
+}
+
+// noteRepeats marks the commits of a rewritten branch that make the same change as one of the old branch, if that is here.
+func (m *mirror) noteRepeats(ctx context.Context, commits []commit, head, tip string) error {
+	if !m.has(ctx, head) {
+		return nil
+	}
+	out, err := m.git(ctx, "rev-list", "--cherry-mark", "--right-only", head+"..."+tip, "--")
+	marked := setOf(strings.Fields(out))
+	for _, c := range commits {
+		c.Repeats = marked["="+c.Id]
+	}
+	return err
 }

@@ -179,3 +179,19 @@ func TestTheDoubtAboutAPrunedHeadEndsOnABusyBranch(t *testing.T) {
 		t.Errorf("it was not believed: %v", err)
 	}
 }
+
+func TestARewordedCommitRepeatsTheDroppedOne(t *testing.T) {
+	w := newRevertWorld(t)
+	b := w.builder(Config{})
+	w.report()
+	w.change("b.txt", "harm")
+	w.pollAt(w.origin, b, &watcher{})
+	for _, text := range []string{"harm", "mended"} {
+		w.write("b.txt", text)
+		w.git("commit", "--all", "--amend", "-m", "in other words")
+		w.git("push", "--force", "origin", "main")
+		if err := w.pollAt(w.origin, b, &watcher{}); err != nil || w.line[len(w.line)-1].Repeats != (text == "harm") {
+			t.Errorf("with %q it is reported as %v (%v)", text, w.line[len(w.line)-1], err)
+		}
+	}
+}

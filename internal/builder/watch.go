@@ -235,7 +235,9 @@ func (b *builder) findChange(ctx context.Context, w *watcher, m *mirror, known *
 		return branchChange{}, err
 	}
 	found, err := m.rewrite(ctx, w.source, known.Branch, head, tip)
-	found.held = known.Held
+	if found.held = known.Held; err == nil {
+		err = m.noteRepeats(ctx, found.commits, head, tip)
+	}
 	return found, err
 }
 

@@ -14,7 +14,7 @@ import (
 const fetchAllowance, longestWaitForFix, fixRecheck = 4 * time.Second, 10 * time.Second, 200 * time.Millisecond
 
 func (control) Thaw(ctx context.Context, req *api.ServiceOrder) (*api.Done, error) {
-	cmd := &api.Command{By: caller(ctx).Name, Key: req.Key, Service: req.Service, Kind: &api.Command_Thaw{Thaw: req}}
+	cmd := &api.Command{By: caller(ctx).Name, Key: req.Key, Service: req.Service, Kind: &api.Command_Thaw{Thaw: req}, OnlyIfMended: !req.ShipAgain}
 	if err := awaitFix(ctx, cmd); err != nil {
 		return nil, err
 	}

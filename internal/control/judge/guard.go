@@ -75,11 +75,16 @@ func (b *Branch) needs(e *Entry, out []*Entry) (needed []*Entry) {
 	return needed
 }
 
-// revertedNeeds returns the commits that a commit depends on, and whose change the branch no longer has.
-func (b *Branch) revertedNeeds(c *api.Commit) (needed []string) {
+// revertedNeeds is LostNeeds for a commit that can still be left out.
+func (b *Branch) revertedNeeds(c *api.Commit) []string {
 	if len(c.DependsOn) == 0 || b.Live(c) {
 		return nil
 	}
+	return b.LostNeeds(c)
+}
+
+// LostNeeds returns the commits that a commit depends on, and whose change the branch no longer has.
+func (b *Branch) LostNeeds(c *api.Commit) (needed []string) {
 	for _, other := range b.Reverted {
 		if other.RevertedBy != c.Id && b.DependsOn(c, other) && b.staysReverted(other) {
 			needed = append(needed, other.Id)

@@ -42,3 +42,30 @@ func TestABuildAloneFreesNoCommitThatHasCrashed(t *testing.T) {
 		t.Errorf("its hold is %v", w.Entry("bad").Hold)
 	}
 }
+
+func TestADependantPassesNoGateWithoutItsRevertedNeed(t *testing.T) {
+	r := newGateRig(t, &api.RolloutStage{SoakMs: 300_000})
+	r.bringToLastGate("needed")
+	r.observe(&api.ObserveCommitsRequest{Commits: []*api.Commit{{Id: "dependant", DependsOn: []string{"needed"}}}})
+	r.Built("dependant")
+	r.awaitStages("dependant", "dependant", "base")
+	r.mergeRevert("revert", "needed")
+	r.Built("revert")
+	r.runFor(10 * time.Minute)
+	r.awaitStages("revert", "revert", "base")
+}
+
+func TestALaterStagesVerdictNeedsAMend(t *testing.T) {
+	r := newGateRig(t, &api.RolloutStage{SoakMs: 60_000})
+	r.bringToLastGate("bad")
+	r.crashes = func(h *host, build string) bool {
+		return build == r.Svc().CommitByID("bad").Build && r.HostsIn(r.Svc(), 2).Contains(h.Number)
+	}
+	r.runUntil("the verdict", func() bool { return r.Svc().FrozenBecause != "" })
+	if r.Svc().CheckMended() == nil {
+		t.Error("a thaw would send it out again")
+	}
+	if r.Merge("fix"); r.Svc().CheckMended() != nil {
+		t.Error("a fix is not enough")
+	}
+}

@@ -80,7 +80,7 @@ func (t *train) departWithCure(svc *state.Service) *api.Command {
 	}
 	for _, e := range slices.Backward(svc.Line()) {
 		if e.Canaries.PassedMs == endedMs && svc.Shippable(e.Commit) && t.canaries.cleared(svc, e) {
-			return &api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: e.Seq, Because: "its pass ended an incident, so it may be the cure"}}}
+			return svc.Departure(&api.Pick{Seq: e.Seq, Because: "its pass ended an incident, so it may be the cure"})
 		}
 	}
 	return nil
@@ -230,7 +230,7 @@ func (t *train) departWithCommit(svc *state.Service, waiting []*judge.Entry) dec
 	if svc.Spec.Policy.Canary != nil && chosen.Status != judge.Passed {
 		pick = &api.Pick{Seq: pick.Seq, Because: pick.Because + "; no live canary could try it, so only its waves will"}
 	}
-	return decision{command: &api.Command{Kind: &api.Command_Depart{Depart: pick}}}
+	return decision{command: svc.Departure(pick)}
 }
 
 // chooseAmong chooses one of the commits that may be taken. The search must also know of those that a rollout has rejected.

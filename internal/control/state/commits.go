@@ -135,7 +135,7 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 			Id: c.Id, Seq: seq, Seen: s.data.Now, Merged: slices.Clip(c.Merged[:min(len(c.Merged), fleet.MaxMerged)]),
 			Subject: fleet.Line(c.Subject, maxSubjectBytes), Author: fleet.Line(c.Author, maxSubjectBytes),
 			Ignored: c.Ignored, Reverts: c.Reverts[:min(len(c.Reverts), maxMergedCommits)], InOrder: c.InOrder,
-			DependsOn: svc.withRebased(needsOf(c)),
+			DependsOn: svc.withRebased(needsOf(c)), Repeats: c.Repeats,
 		})
 		for _, merged := range c.MergedCommits[:min(len(c.MergedCommits), maxNamedCommits)] {
 			svc.Commit(seq).MergedCommits = append(svc.Commit(seq).MergedCommits, &api.Commit{
@@ -410,6 +410,14 @@ func (s *State) prefetchNext(svc *Service, pick *api.Pick) error {
 	return nil
 }
 
+// Departure returns the command that ships a pick as it is now. Orders that are still being written may change it first.
+func (svc *Service) Departure(pick *api.Pick) *api.Command {
+	pinned := &api.Pick{Seq: pick.Seq, Because: pick.Because, At: pick.At, Cargo: svc.cargo(svc.Commit(pick.Seq))}
+	return &api.Command{Kind: &api.Command_Depart{Depart: pinned}}
+}
+
+func (svc *Service) cargo(c *api.Commit) string { return c.Build + " " + svc.nextDigest }
+
 func (s *State) depart(svc *Service, pick *api.Pick) (*api.Rollout, error) {
 	if err := svc.checkPick(pick, svc.Shippable); err != nil {
 		return nil, err
@@ -418,6 +426,10 @@ func (s *State) depart(svc *Service, pick *api.Pick) (*api.Rollout, error) {
 		return nil, reject(Conflict, "rollout %s is running, and a train overtakes nothing", r.Id)
 	}
 	c := svc.Commit(pick.Seq)
+	mustWait := svc.UnreadSinceMs != 0 || svc.HeadDoubtedMs != 0 || !TakingTurnsBack(svc.Turns) && s.NeedsRegrouping(svc)
+	if pick.Cargo != "" && (pick.Cargo != svc.cargo(c) || mustWait) {
+		return nil, reject(Conflict, "%s has changed since the train chose commit %s", svc.Name(), fleet.Short(c.Id))
+	}
 	changes := svc.waitingChanges()
 	if c.Build == svc.Stable().GetBuild() {
 		changes = slices.DeleteFunc(changes, (*api.SettingsChange).GetHeld) // They are held because this build cannot work with them.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -28,11 +29,12 @@ const (
 // before it takes its place. A commit that is left out for any other reason may be the fix, so the floor stays with it.
 func (svc *Service) Floor() uint64 {
 	floor := svc.FloorSeq
-	if svc.line.Entry(svc.Commit(floor)).HoldReason() != api.Hold_REASON_ORDER {
+	givesWay := func(e *judge.Entry) bool { return e.HoldReason() == api.Hold_REASON_ORDER && !e.MayHaveLiveChange }
+	if !givesWay(svc.line.Entry(svc.Commit(floor))) {
 		return floor
 	}
 	for _, e := range slices.Backward(svc.line) {
-		if e.Seq < floor && e.HoldReason() != api.Hold_REASON_ORDER {
+		if e.Seq < floor && !givesWay(e) {
 			return e.Seq
 		}
 	}
@@ -72,6 +74,11 @@ func (s *State) settleFloor(svc *Service) {
 		return
 	}
 	svc.FloorSettlesMs = (s.now() + min(fleet.Millis(svc.Spec.Source.GetPollMs()), longestPoll) + fetchMargin).Milliseconds()
+	s.awaitBranch(svc)
+}
+
+// awaitBranch has the floor follow the head, and no commit set out, until a builder has read the branch.
+func (s *State) awaitBranch(svc *Service) {
 	if svc.Spec.Source != nil && slices.ContainsFunc(s.Nodes(), func(n *api.Node) bool { return n.Role == api.Role_ROLE_BUILDER }) {
 		svc.UnreadSinceMs = s.data.Now.FleetMs
 	}
@@ -156,6 +163,11 @@ func (svc *Service) faultsOfBuild(stage int, release *api.Release) (reasons []st
 	for _, r := range svc.reversals {
 		if !offered.applies(r.by) && offered.Has(r.cameWith) && !running.Has(r.cameWith) {
 			reasons = append(reasons, fmt.Sprintf("commit %s has been reverted", fleet.Short(r.id)))
+		}
+	}
+	for _, c := range svc.Commits {
+		if len(c.DependsOn) > 0 && offered.Has(c) && !running.Has(c) && len(svc.branch.LostNeeds(c)) > 0 {
+			reasons = append(reasons, fmt.Sprintf("commit %s needs one that has been reverted", fleet.Short(c.Id)))
 		}
 	}
 	// A stage that has the release's commit already is being taken back on purpose.

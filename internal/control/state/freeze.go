@@ -70,59 +70,83 @@ func (s *State) thaw(svc *Service, by string, order *api.ServiceOrder) error {
 	return nil
 }
 
-// RolledBackCommits returns the commits that a thaw would send out again after an operator's rollback, and when that was.
+// RolledBackCommits returns the commits that a thaw would send out again after a rollback, and when that was.
 func (svc *Service) RolledBackCommits() (commits []*api.Commit, rolledBack *api.Stamp) {
-	if svc.FrozenBecause == "" || svc.FloorSettlesMs != untilThawed {
+	release := svc.newestStopped()
+	if release == nil {
 		return nil, nil
 	}
-	var through uint64
-	for _, r := range svc.Rollouts {
-		if bar := svc.bars[r.Release.Build]; bar.GetCause() == api.Cause_CAUSE_OPERATOR {
-			if seq := svc.CommitByID(r.Release.Commit).GetSeq(); seq > max(through, svc.ShippedSeq) {
-				through, rolledBack = seq, bar.Made
-			}
+	return svc.unshippedIn(release), svc.bars[release.Build].Made
+}
+
+// wasStopped reports whether an operator or a later stage has barred a rollout's build. The first checks may not see its fault.
+func (svc *Service) wasStopped(r *api.Rollout) bool {
+	bar := svc.bars[r.Release.Build]
+	return bar.GetCause() == api.Cause_CAUSE_OPERATOR || bar.GetCause() == api.Cause_CAUSE_VERDICT && bar.Stage > 0
+}
+
+// newestStopped returns the release with the newest commit that a thaw would send out again, or nil.
+func (svc *Service) newestStopped() (release *api.Release) {
+	if svc.FrozenBecause == "" || svc.FloorSettlesMs != untilThawed {
+		return nil
+	}
+	seqOf := func(release *api.Release) uint64 { return svc.CommitByID(release.GetCommit()).GetSeq() }
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if svc.wasStopped(r) && seqOf(r.Release) > seqOf(release) && len(svc.unshippedIn(r.Release)) > 0 {
+			release = r.Release
 		}
 	}
-	for _, c := range svc.Queue() {
-		if c.Seq <= through && !c.Ignored {
+	return release
+}
+
+// unshippedIn returns the queued commits up to a release's own, and those that it had and that have been overtaken.
+func (svc *Service) unshippedIn(release *api.Release) (commits []*api.Commit) {
+	through := svc.CommitByID(release.Commit).GetSeq()
+	for _, c := range svc.Commits {
+		waits := c.Seq > svc.ShippedSeq || svc.overtaken(c) && !slices.Contains(release.Without, c.Id)
+		if c.Seq <= through && !c.Ignored && waits {
 			commits = append(commits, c)
 		}
 	}
-	return commits, rolledBack
+	return commits
 }
 
 // StaysOut reports whether somebody has reverted, removed or held a commit.
 func StaysOut(c *api.Commit) bool { return c.RevertedBy != "" || c.Dropped || c.HoldOrder != nil }
 
-// CheckMended refuses a thaw after an operator's rollback, unless something has been merged since, or one of its commits stays out.
+// CheckMended refuses a thaw after a rollback, unless something has been merged since, or one of its commits stays out.
 func (svc *Service) CheckMended() error {
-	commits, rolledBack := svc.RolledBackCommits()
-	if len(commits) == 0 || svc.hotfix() != nil { // Whoever replaces a hotfix is asked the same already.
+	release := svc.newestStopped()
+	if release == nil || svc.hotfix() != nil { // Whoever replaces a hotfix is asked the same already.
 		return nil
 	}
-	newest := commits[len(commits)-1]
+	commits, newest := svc.unshippedIn(release), svc.CommitByID(release.Commit)
+	removed := 0 // by force pushes, apart from those that have only been reworded or rebased
+	for _, c := range svc.Queue() {
+		if c.Dropped && c.Seq <= newest.Seq && svc.ContentsOf(release).mayHave(c) {
+			removed++
+		} else if c.Repeats && !c.Dropped && c.Seq > newest.Seq {
+			removed--
+		}
+	}
 	dealtWith := func(c *api.Commit) bool {
 		// A revert or a hold that the build had already is not the cure.
-		return StaysOut(c) && !slices.Contains(svc.leftOutOf(newest), c.Id) && (c.RevertedBy == "" || svc.CommitByID(c.RevertedBy).GetSeq() > newest.Seq)
+		isNew := !slices.Contains(release.Without, c.Id) && (c.RevertedBy == "" || svc.CommitByID(c.RevertedBy).GetSeq() > newest.Seq)
+		return StaysOut(c) && isNew && (!c.Dropped || removed > 0)
 	}
 	mergedSince := func(c *api.Commit) bool {
-		return c.Seq > newest.Seq && !c.Ignored && c.Seen.GetFleetMs() >= rolledBack.FleetMs
+		if c.Seq <= newest.Seq || c.Ignored || c.Dropped {
+			return false
+		} else if c.Repeats {
+			return StaysOut(c)
+		}
+		return c.Seen.GetFleetMs() >= svc.bars[release.Build].Made.FleetMs
 	}
 	if slices.ContainsFunc(commits, dealtWith) || slices.ContainsFunc(svc.Queue(), mergedSince) {
 		return nil
 	}
 	return reject(Conflict, "nothing has been merged, held or reverted since commit %s of %s was rolled back, so its fault would ship again: "+
 		"thaw once `fleetwave commits %[2]s` shows the fix or, if none is needed, run `fleetwave thaw %[2]s --ship-again`", fleet.Short(newest.Id), svc.Name())
-}
-
-// leftOutOf returns the commits that the newest release of a commit left out.
-func (svc *Service) leftOutOf(c *api.Commit) []string {
-	for _, r := range slices.Backward(svc.Rollouts) {
-		if r.Release.Commit == c.Id {
-			return r.Release.Without
-		}
-	}
-	return nil
 }
 
 // hotfix returns the release that hosts run or are getting, if the service ships from a branch and that has no commit with these bytes.

@@ -116,6 +116,9 @@ func (s *State) freeCommit(svc *Service, by string, order *api.CommitOrder) erro
 	if e.HoldOrder != nil {
 		svc.endDroppedHolds(e.Commit)
 	}
+	if slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return svc.wasStopped(r) && svc.ContentsOf(r.Release).Has(e.Commit) }) {
+		s.awaitBranch(svc) // As at a thaw, its fix may have been pushed just now.
+	}
 	overtaken := e.Out && e.Hold.Reason != api.Hold_REASON_SUSPECT && e.Hold.Guard == api.Hold_GUARD_UNSPECIFIED
 	e.HoldOrder, e.Trial = nil, judge.Free(e.Trial, overtaken, by, svc.headSeq(), s.data.Now)
 	s.announceHold(svc, e.Commit, "freed")

@@ -53,6 +53,7 @@ func (s *State) raiseFloorOverRewrite(svc *Service, needed, added []*api.Commit,
 	var floor *api.Commit
 	for _, floor = range added {
 		if i := slices.IndexFunc(needed, func(old *api.Commit) bool { return old.Id == floor.Id || sameTitle(old, floor) }); i >= 0 {
+			floor.MayHaveLiveChange = floor.MayHaveLiveChange || needed[i].ShippedIn != "" && needed[i].RevertedBy == ""
 			needed = slices.Delete(needed, i, i+1)
 		}
 		// A title that comes again does not tell which of the two commits is the old one.

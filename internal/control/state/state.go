@@ -281,6 +281,9 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_Freeze:
 		return nil, s.freeze(svc, cmd.By, kind.Freeze.GetReason())
 	case *api.Command_Thaw:
+		if unmended := svc.CheckMended(); cmd.OnlyIfMended && unmended != nil {
+			return nil, unmended
+		}
 		return nil, s.thaw(svc, cmd.By, kind.Thaw)
 	case *api.Command_Keep:
 		return nil, s.keep(svc, cmd, kind.Keep)
