@@ -56,9 +56,17 @@ func CanaryGroups(s *api.Service, hosts int, inUse ...*api.Release) int {
 	return max(1, groups)
 }
 
-// MaxFailuresReported is the highest count of a release's failures that a host reports. The cap is needed because
-// relays keep a set of hosts for each count.
-const MaxFailuresReported = 20
+// Relays keep a set of hosts for each count of failures, so counts are exact only below MaxFailuresReported. From there they go up to
+// HighestFailureCount and round again, so that a new failure always shows.
+const MaxFailuresReported, HighestFailureCount = 20, 24
+
+// FailureCount returns the count that a host reports after so many failures of a release.
+func FailureCount(failures uint32) uint32 {
+	if failures <= MaxFailuresReported {
+		return failures
+	}
+	return MaxFailuresReported + (failures-MaxFailuresReported)%(HighestFailureCount-MaxFailuresReported+1)
+}
 
 // EncodeHosts serialises a set of host numbers.
 func EncodeHosts(set *roaring.Bitmap) []byte {

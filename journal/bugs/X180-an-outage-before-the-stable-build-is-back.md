@@ -1,6 +1,6 @@
 # X180. An outage after a verdict goes unseen on hosts that have counted 20 failures, and are not back on the stable build
 
-Open. It is what the fix of [X150](X150-an-outage-that-no-count-shows.md) has left.
+Fixed. It was what the fix of [X150](X150-an-outage-that-no-count-shows.md) has left.
 
 ## How it showed
 
@@ -19,6 +19,14 @@ A host that accuses a build for two crashes need not have started the stable bui
 - **Not tried:** waiting for a `start_timeout` first. That can outlast the minute in which accusers are watched, and a host may also be waiting for its turn or a permit.
   A sound fix needs news from the hosts, such as a dated proof of the stable build's last failure.
 
-## Tests
+## Fix
 
-`knownbugs/X180/testdata/internal/control/rollout/bug_x180_test.go` is expected to fail. Its hosts' counts are scripted. It has not been staged on real processes.
+The limit was the fault. From 20 on, a count goes round through five values, so a new failure changes it. The guess from a loss of health stays, for agents of 0.3.0.
+
+## Cost
+
+Relays keep four more sets at most. A leader of 0.3.0 does not read counts above 20, which is one more reason to upgrade controllers first.
+
+## Test
+
+`rollout.TestAnOutageBeforeTheStableBuildIsBackTakesANameBack`, whose counts are scripted. It has not been staged on real processes.

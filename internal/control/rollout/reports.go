@@ -308,15 +308,15 @@ func (r *reports) failures(service, rollout string) (counts failureCounts) {
 
 // failuresOn returns how often a rollout's release has failed on one host, without building any set.
 func (r *reports) failuresOn(host uint32, service, rollout string) uint32 {
-	n := uint32(fleet.MaxFailuresReported)
+	n := uint32(fleet.HighestFailureCount)
 	for n > 0 && !r.merge(service, fact{api.Fact_KIND_FAILURES, rollout, n}).Contains(host) {
 		n--
 	}
-	return n
+	return min(n, fleet.MaxFailuresReported)
 }
 
-// failureCounts holds, at index i, the hosts with more than i failures. The sets are shared, and must not be changed.
-type failureCounts [fleet.MaxFailuresReported]*roaring.Bitmap
+// failureCounts holds, at index i, the hosts whose count is above i. The sets are shared, and must not be changed.
+type failureCounts [fleet.HighestFailureCount]*roaring.Bitmap
 
 func (f failureCounts) atLeast(n int) *roaring.Bitmap { return f[n-1] }
 
@@ -325,13 +325,16 @@ func (f failureCounts) since(earlier failureCounts) *roaring.Bitmap {
 	hosts := roaring.New()
 	for i, set := range f {
 		hosts.Or(roaring.AndNot(set, cmp.Or(earlier[i], roaring.New())))
+		if i >= fleet.MaxFailuresReported && earlier[i] != nil { // The count may have gone round.
+			hosts.Or(roaring.And(roaring.AndNot(earlier[i], set), f.atLeast(fleet.MaxFailuresReported)))
+		}
 	}
 	return hosts
 }
 
 // sum adds up the failures of some hosts.
 func (f failureCounts) sum(hosts *roaring.Bitmap) (total uint32) {
-	for _, set := range f {
+	for _, set := range f[:fleet.MaxFailuresReported] {
 		total += uint32(set.AndCardinality(hosts))
 	}
 	return total

@@ -42,7 +42,7 @@ func (m *Machine) Report() *api.ServiceReport {
 		addFact(r.Strikes > 1, api.Fact_KIND_KEEPS_FAILING, r.Rollout)
 		if r.Failures > 0 {
 			report.Facts = append(report.Facts, &api.Fact{
-				Kind: api.Fact_KIND_FAILURES, Subject: r.Rollout, Count: min(r.Failures, fleet.MaxFailuresReported),
+				Kind: api.Fact_KIND_FAILURES, Subject: r.Rollout, Count: fleet.FailureCount(r.Failures),
 			})
 		}
 	}

@@ -67,7 +67,7 @@ func (r *Relay) checkReport(report *api.Report) error {
 			if f.Kind != api.Fact_KIND_FAILURES {
 				f.Count = 0
 			}
-			f.Count = min(f.Count, fleet.MaxFailuresReported)
+			f.Count = min(f.Count, fleet.HighestFailureCount)
 			if len(f.Subject) > maxSubjectBytes {
 				return fmt.Errorf("its report on %.128q has a subject of over %d bytes", s.Service, maxSubjectBytes)
 			}
