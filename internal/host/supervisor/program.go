@@ -211,6 +211,9 @@ func (s *supervisor) launch(p *program) (err error) {
 	}
 
 	command := p.template.command(p.commandLine())
+	if len(p.run.GetCommand()) == 0 {
+		command.Args = p.commandLine() // An image's own command runs as it is.
+	}
 	command.Limits = limitsOf(p.run)
 	command.PermitEnds = time.Duration(p.order.GetByNs())
 	command.renewPermit = func() time.Duration { return s.awaitPermit(p.wanted, p) }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"runtime"
 	"slices"
 	"strconv"
@@ -83,9 +84,13 @@ var errPermitEnded = hostError{errors.New("was not started: its permit ran out f
 // beforeExec is where tests freeze the starter, or make it die.
 var beforeExec = func(step string) {}
 
+// command fills the variables in, except in a shell's text. The shell has them in its environment, and has rules of its own.
 func (s spec) command(args []string) spec {
-	for _, arg := range args {
-		s.Args = append(s.Args, expand(arg, s.filledIn))
+	for i, arg := range args {
+		if isShellText := i == 2 && args[1] == "-c" && slices.Contains([]string{"sh", "bash"}, path.Base(args[0])); !isShellText {
+			arg = expand(arg, s.filledIn)
+		}
+		s.Args = append(s.Args, arg)
 	}
 	return s
 }

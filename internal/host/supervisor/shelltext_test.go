@@ -1,0 +1,14 @@
+package supervisor
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestVariablesAreNotFilledIntoAShellsText(t *testing.T) {
+	const text = `DATA="$DATA/v2"; exec ./app "$DATA"`
+	got := spec{filledIn: map[string]string{"DATA": "/data"}}.command([]string{"/bin/sh", "-c", text, "$DATA"}).Args
+	if !slices.Equal(got, []string{"/bin/sh", "-c", text, "/data"}) {
+		t.Errorf("the arguments are %q", got)
+	}
+}
