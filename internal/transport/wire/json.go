@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // StrictJSON makes a handler refuse JSON with a field or an enum value that it does not know. Connect's own codec leaves those
@@ -29,11 +30,25 @@ func (strictJSON) Unmarshal(text []byte, message any) error {
 	if err := protojson.Unmarshal(text, message.(proto.Message)); err != nil {
 		return err
 	}
-	switch message.(type) {
+	switch request := message.(type) {
+	case *api.ApplyServiceRequest:
+		return fillBake(text, request.GetService().GetPolicy())
 	case *api.RollbackRequest, *api.ApproveRequest, *api.CreateTokenRequest, *api.SetLimitsRequest: // These do more for each field that is left out.
 		return checkNothingEmpty(text)
 	}
 	return nil
+}
+
+// fillBake gives waves the default bake if the request states none. Once it is decoded, that cannot be told from a bake of zero.
+func fillBake(text []byte, policy *api.Policy) error {
+	var request struct {
+		Service struct{ Policy map[string]any }
+	}
+	err := json.Unmarshal(text, &request)
+	if stated := request.Service.Policy; len(policy.GetWavesPercent()) > 0 && stated["bakeMs"] == nil && stated["bake_ms"] == nil {
+		fleet.FillWaves(policy, false)
+	}
+	return err
 }
 
 // checkNothingEmpty refuses a field that was given as empty text, an empty list, null or a life of zero, which protobuf takes for one that was left out.
