@@ -16,6 +16,9 @@ const AssumedLookBack = 15 * time.Minute
 // queryRange matches the duration in a query's rate(x[10m]) or f(x)[10m:30s].
 var queryRange = regexp.MustCompile(`\[\s*(\d\w*)`)
 
+// rangeInName matches the duration with which a recording rule's name usually ends, as in errors_rate30m.
+var rangeInName = regexp.MustCompile(`(?:[a-z]{3}|[_:])(\d+[mhdw])\b`)
+
 // recordingRule matches a name such as job:errors:rate5m, once the query's strings and ranges are gone.
 var recordingRule, stringsAndRanges = regexp.MustCompile(`\w:\w`), regexp.MustCompile(`"(\\.|[^"\\])*"|'(\\.|[^'\\])*'|\[[^\]]*\]`)
 
@@ -45,7 +48,8 @@ func UnstatedLookBack(c *api.Comparison) time.Duration {
 }
 
 func longestRange(query string) (longest time.Duration) {
-	for _, match := range queryRange.FindAllStringSubmatch(query, -1) {
+	inNames := rangeInName.FindAllStringSubmatch(stringsAndRanges.ReplaceAllString(query, ""), -1)
+	for _, match := range append(queryRange.FindAllStringSubmatch(query, -1), inNames...) {
 		if d, err := model.ParseDuration(match[1]); err == nil {
 			longest = max(longest, time.Duration(d))
 		}

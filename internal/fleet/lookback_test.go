@@ -42,3 +42,11 @@ func TestALongRangeMustBeStatedUnlessTheQuerySelectsByBuild(t *testing.T) {
 		}
 	}
 }
+
+func TestARangeInTheNameOfARuleCounts(t *testing.T) {
+	for name, want := range map[string]time.Duration{"errors_rate30m": 30 * time.Minute, "host:errors:1h": time.Hour, "errors_k3d": 0} {
+		if got := UnstatedLookBack(&api.Comparison{Query: `avg_over_time(` + name + `{slo="days_30d"}[$window] offset 1h)`}); got != want {
+			t.Errorf("%s looks back for %v", name, got)
+		}
+	}
+}
