@@ -298,6 +298,11 @@ func (s *State) sourceChanged(svc *Service, next *api.Source) {
 			svc.startAfresh(e.Commit)
 		}
 	}
+	if len(next.GetInOrder()) > 0 && !slices.Equal(svc.Spec.Source.GetInOrder(), next.InOrder) {
+		for _, c := range svc.Queue() { // Which files they change is not known.
+			c.InOrder = true
+		}
+	}
 	shipped := svc.ShippedSeq
 	for _, c := range slices.Backward(svc.Commits) {
 		if slices.Equal(svc.Spec.Source.GetPaths(), next.GetPaths()) {

@@ -124,3 +124,13 @@ func TestADependantWaitsIfItsNeedIsRevertedInsideAMerge(t *testing.T) {
 		t.Error("it is still left out once it is freed")
 	}
 }
+
+func TestInOrderCoversTheCommitsThatAreWaiting(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("migration")
+	editSource(l, func(src *api.Source) { src.InOrder = []string{"schema"} })
+	l.Must(holdOrder("migration"))
+	if l.Merge("code"); !l.Entry("code").Stopped {
+		t.Error("a later commit may overtake it")
+	}
+}
