@@ -137,3 +137,13 @@ func TestAnOutputThatLinksToAFileKeepsItsName(t *testing.T) {
 		t.Errorf("the build is %v (%v)", built, err)
 	}
 }
+
+func TestTheMachinesLFSFilterStaysOutOfACheckout(t *testing.T) {
+	c := checkout{dir: t.TempDir()}
+	c.account = self().with("GIT_CONFIG_NOSYSTEM=0", "GIT_CONFIG_SYSTEM="+c.dir+"/config")
+	const script = `git init -q && echo '* filter=lfs' >.gitattributes && echo a >a && git add . && rm a &&
+		git config --system filter.lfs.smudge 'mkdir .git/lfs; cat' && git checkout -q a && [ ! -e .git/lfs ]`
+	if err := c.preparer().run(t.Context(), c.dir, nil, nil, "sh", "-c", script); err != nil {
+		t.Errorf("it has run: %v", err)
+	}
+}

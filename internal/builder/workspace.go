@@ -116,8 +116,11 @@ type checkout struct {
 // preparer is the account that prepares the checkout. Git gets no home folder, in which an earlier build may have left settings,
 // attributes and hooks.
 func (c checkout) preparer() account {
-	return c.account.with("HOME=/dev/null", "XDG_CONFIG_HOME=/dev/null", "GIT_CONFIG_GLOBAL=/dev/null")
+	return c.account.with("HOME=/dev/null", "XDG_CONFIG_HOME=/dev/null", "GIT_CONFIG_GLOBAL=/dev/null", withoutLFSFilter)
 }
+
+// withoutLFSFilter keeps the machine's git-lfs out of a checkout. It would leave the folder which tells that a build has run it.
+const withoutLFSFilter = "GIT_CONFIG_PARAMETERS='filter.lfs.process=' 'filter.lfs.smudge=' 'filter.lfs.clean=' 'filter.lfs.required=false'"
 
 // takeCheckout reserves the first free checkout. Preferring the first helps those caches of build tools that go by path.
 func (w *workspace) takeCheckout(a account) (c checkout, release func()) {
