@@ -5830,6 +5830,8 @@ type Commit struct {
 	Restores []string `protobuf:"bytes,760,rep,name=restores,proto3" json:"restores,omitempty"`
 	// A force push has put it in the place of a commit with the same change.
 	Repeats bool `protobuf:"varint,769,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	// If it is ignored: an entry of source.paths whose file or folder it lacks, and which may be misspelt.
+	AbsentPath string `protobuf:"bytes,768,opt,name=absent_path,json=absentPath,proto3" json:"absent_path,omitempty"`
 	// The commits without which an operator has let it ship, despite its Depends-On trailers.
 	FreedFrom []string `protobuf:"bytes,761,rep,name=freed_from,json=freedFrom,proto3" json:"freed_from,omitempty"`
 	// It has inherited a hold in a force push, and may also have the change of a live commit. So nothing overtakes it.
@@ -6171,6 +6173,13 @@ func (x *Commit) GetRepeats() bool {
 		return x.Repeats
 	}
 	return false
+}
+
+func (x *Commit) GetAbsentPath() string {
+	if x != nil {
+		return x.AbsentPath
+	}
+	return ""
 }
 
 func (x *Commit) GetFreedFrom() []string {
@@ -7420,7 +7429,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04pair\x18\v \x01(\bB\x02\x18\x01R\x04pair\x12'\n" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
-	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\x82\r\n" +
+	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xa4\r\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -7470,7 +7479,9 @@ const file_fleet_proto_rawDesc = "" +
 	"depends_on\x18\x8b\x04 \x03(\tR\tdependsOn\x12\x1a\n" +
 	"\bin_order\x18\x8c\x04 \x01(\bR\ainOrder\x12\x1b\n" +
 	"\brestores\x18\xf8\x05 \x03(\tR\brestores\x12\x19\n" +
-	"\arepeats\x18\x81\x06 \x01(\bR\arepeats\x12\x1e\n" +
+	"\arepeats\x18\x81\x06 \x01(\bR\arepeats\x12 \n" +
+	"\vabsent_path\x18\x80\x06 \x01(\tR\n" +
+	"absentPath\x12\x1e\n" +
 	"\n" +
 	"freed_from\x18\xf9\x05 \x03(\tR\tfreedFrom\x120\n" +
 	"\x14may_have_live_change\x18\xfa\x05 \x01(\bR\x11mayHaveLiveChange\x12+\n" +

@@ -147,3 +147,16 @@ func TestTheMachinesLFSFilterStaysOutOfACheckout(t *testing.T) {
 		t.Errorf("it has run: %v", err)
 	}
 }
+
+func TestAnIgnoredCommitNamesAMisspeltPath(t *testing.T) {
+	w := newRevertWorld(t)
+	w.change("b.txt", "first")
+	w.report()
+	for entry, want := range map[string]string{"*.py": "", "!docs": "", "apps": "apps", "lbi/**/*.py": "lbi"} {
+		w.service.Source.Paths = []string{"b.txt", entry}
+		w.change("c.txt", entry)
+		if c := w.report(); !c.Ignored || c.AbsentPath != want {
+			t.Errorf("with %s it is reported as %v", entry, c)
+		}
+	}
+}

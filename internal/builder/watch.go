@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -270,7 +271,11 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 			if err != nil {
 				return err
 			}
-			c.Ignored = len(changed) == 0
+			if c.Ignored = len(changed) == 0; c.Ignored && i == len(found.commits)-1 {
+				if c.AbsentPath, err = m.absentPath(ctx, w.source.Paths, c.Id); err != nil {
+					return err
+				}
+			}
 		}
 		if len(w.source.InOrder) > 0 && before != "" {
 			changed, err := m.changedFiles(ctx, w.source.InOrder, before, c.Id)
@@ -298,4 +303,24 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 		req = &api.ObserveCommitsRequest{Service: service, After: before}
 	}
 	return nil
+}
+
+// absentPath returns the first file or folder that some paths name and that a commit lacks, or "".
+func (m *mirror) absentPath(ctx context.Context, paths []string, id string) (string, error) {
+	for _, place := range fleet.ParsePaths(paths).Places() {
+		if there, err := m.ask(ctx, "rev-parse", "--quiet", "--verify", id+":"+place); err != nil {
+			return "", err
+		} else if there {
+			continue
+		}
+		inSubmodule := false
+		for folder := path.Dir(place); folder != "." && folder != "/" && !inSubmodule; folder = path.Dir(folder) {
+			entry, _ := m.git(ctx, "ls-tree", id, "--", folder)
+			inSubmodule = strings.HasPrefix(entry, submoduleMode)
+		}
+		if !inSubmodule {
+			return place, nil
+		}
+	}
+	return "", nil
 }

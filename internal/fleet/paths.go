@@ -121,3 +121,17 @@ func checkPaths(key string, entries []string) error {
 	}
 	return errors.Join(problems...)
 }
+
+// Places returns, for each entry that includes something, the file or folder that it names before any pattern.
+func (p Paths) Places() (places []string) {
+	for _, e := range p.entries {
+		place := e.literal
+		if strings.ContainsAny(place, `*?[{\`) {
+			place, _ = doublestar.SplitPattern(place)
+		}
+		if !e.excludes && place != "." {
+			places = append(places, place)
+		}
+	}
+	return places
+}

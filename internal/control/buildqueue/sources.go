@@ -77,7 +77,14 @@ func (q *Queue) SourceProblem(now time.Duration, svc *state.Service) string {
 		return fmt.Sprintf("%s cannot follow the branch, so check the service's source and that builder's access: %s",
 			e.builder, e.message)
 	}
-	return cmp.Or(q.WhyUnbuilt(now, svc, nil), q.WhyUnreverted(now, svc, nil))
+	return cmp.Or(q.WhyUnbuilt(now, svc, nil), q.WhyUnreverted(now, svc, nil), whyIgnored(svc))
+}
+
+func whyIgnored(svc *state.Service) string {
+	if svc.AbsentPath() == "" {
+		return ""
+	}
+	return fmt.Sprintf("the newest commit is ignored, and source.paths names %q, which the branch lacks: correct that entry, or remove it", svc.AbsentPath())
 }
 
 // These are a part of every problem that WhyUnbuilt and WhyUnreverted return.

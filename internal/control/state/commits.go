@@ -135,7 +135,7 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 			Id: c.Id, Seq: seq, Seen: s.data.Now, Merged: slices.Clip(c.Merged[:min(len(c.Merged), fleet.MaxMerged)]),
 			Subject: fleet.Line(c.Subject, maxSubjectBytes), Author: fleet.Line(c.Author, maxSubjectBytes),
 			Ignored: c.Ignored, Reverts: c.Reverts[:min(len(c.Reverts), maxMergedCommits)], InOrder: c.InOrder,
-			DependsOn: svc.withRebased(needsOf(c)), Repeats: c.Repeats,
+			DependsOn: svc.withRebased(needsOf(c)), Repeats: c.Repeats, AbsentPath: fleet.Line(c.AbsentPath, maxSubjectBytes),
 		})
 		for _, merged := range c.MergedCommits[:min(len(c.MergedCommits), maxNamedCommits)] {
 			svc.Commit(seq).MergedCommits = append(svc.Commit(seq).MergedCommits, &api.Commit{
@@ -174,6 +174,15 @@ func (svc *Service) completeCutMerge(c *api.Commit) {
 		}
 		return
 	}
+}
+
+// AbsentPath returns a file or folder of source.paths that the branch lacks, if its newest commit has been ignored.
+func (svc *Service) AbsentPath() string {
+	head := svc.CommitByID(svc.Head)
+	if !head.GetIgnored() {
+		return ""
+	}
+	return head.AbsentPath
 }
 
 // needsOf returns what a reported commit's trailers name, apart from the commits that it has merged itself.
