@@ -93,3 +93,12 @@ func TestAThawThatFollowsARollbackInTheLogIsRefused(t *testing.T) {
 	rollBackLatest(l)
 	rejected(l, &api.Command{OnlyIfMended: true, Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}}, "--ship-again")
 }
+
+func TestRebasingARolledBackCommitAwayMendsIt(t *testing.T) {
+	l := withLive(t)
+	l.Merge("later")
+	rollBackLatest(l)
+	if forcePush(l, "sound", &api.Commit{Id: "rebased", Repeats: true}); l.Svc().CheckMended() != nil {
+		t.Error(l.Svc().CheckMended())
+	}
+}

@@ -123,7 +123,7 @@ func (svc *Service) CheckMended() error {
 	commits, newest := svc.unshippedIn(release), svc.CommitByID(release.Commit)
 	removed := 0 // by force pushes, apart from those that have only been reworded or rebased
 	for _, c := range svc.Queue() {
-		if c.Dropped && c.Seq <= newest.Seq && svc.ContentsOf(release).mayHave(c) {
+		if c.Dropped && (svc.ContentsOf(release).mayHave(c) || c.Seq > newest.Seq && !c.Repeats) {
 			removed++
 		} else if c.Repeats && !c.Dropped && c.Seq > newest.Seq {
 			removed--
@@ -135,10 +135,10 @@ func (svc *Service) CheckMended() error {
 		return StaysOut(c) && isNew && (!c.Dropped || removed > 0)
 	}
 	mergedSince := func(c *api.Commit) bool {
-		if c.Seq <= newest.Seq || c.Ignored || c.Dropped {
+		if c.Seq <= newest.Seq || c.Ignored {
 			return false
 		} else if c.Repeats {
-			return StaysOut(c)
+			return StaysOut(c) && !c.Dropped
 		}
 		return c.Seen.GetFleetMs() >= svc.bars[release.Build].Made.FleetMs
 	}

@@ -1,0 +1,23 @@
+# TR85. `thaw` is refused although the fault was rebased away
+
+Found by a tester (a model), in "gate-fixes".
+
+## How it showed
+
+A was rolled back, and removed from under B.
+
+## Cause
+
+CO71's fix, before it was merged, took the rebased B for a repeat of A.
+
+## Fix
+
+Dropped commits after the rolled-back one are counted too.
+
+## Cost
+
+None.
+
+## Test
+
+`TestRebasingARolledBackCommitAwayMendsIt` in internal/control/state.
