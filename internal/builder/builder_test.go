@@ -159,6 +159,7 @@ func (w *world) ObserveCommits(_ context.Context, req *api.ObserveCommitsRequest
 	if w.full || proto.Size(req) > 1<<20 {
 		return nil, wire.Refusal(connect.CodeInvalidArgument, errors.New("too much"))
 	}
+	w.otherBranch = w.otherBranch && req.Doubted
 	if w.doubted = req.Doubted; req.Rewritten {
 		fmt.Fprint(&w.logs, "[rewritten]")
 		kept := 1 + slices.IndexFunc(w.line, func(c *api.Commit) bool { return c.Id == req.Fork })

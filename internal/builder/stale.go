@@ -54,7 +54,7 @@ type staleTip struct {
 
 func (e staleTip) Error() string {
 	if e.dropsLive {
-		return fmt.Sprintf("the repository shows %s in place of %s, so it lacks live commits. A replica may be behind, so the fleet stays as it is. "+
+		return fmt.Sprintf("the repository shows %s in place of %s, so it lacks live commits. A replica may be behind, so hosts keep them. "+
 			"If that was a force push, roll back, or push `git commit --allow-empty -m 'Drop %[2]s'` on top", fleet.Short(e.tip), fleet.Short(e.head))
 	}
 	return fmt.Sprintf("the repository shows %s in place of %s. A replica may be behind, so that counts as a force push only after %v",
@@ -113,9 +113,14 @@ func (m *mirror) dropsLiveCommit(ctx context.Context, known *api.GetServiceRespo
 	for _, stage := range known.Stages {
 		live = append(live, stage.StableCommit)
 	}
+	newest := live[0]
+	if len(known.Stages) > 0 {
+		newest = known.Stages[0].StableCommit
+	}
 	for _, id := range live {
+		replaced := !slices.Contains(known.Branch, id) && slices.Contains(known.Branch, newest)
 		olderOrByHand := slices.Contains(seen, tip) && !slices.Contains(seen, id)
-		if id == "" || olderOrByHand {
+		if id == "" || olderOrByHand || replaced {
 			continue
 		}
 		if kept, err := m.includes(ctx, tip, id); err != nil || !kept {

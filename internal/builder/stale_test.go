@@ -3,8 +3,11 @@ package builder
 import (
 	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -193,5 +196,32 @@ func TestARewordedCommitRepeatsTheDroppedOne(t *testing.T) {
 		if err := w.pollAt(w.origin, b, &watcher{}); err != nil || w.line[len(w.line)-1].Repeats != (text == "harm") {
 			t.Errorf("with %q it is reported as %v (%v)", text, w.line[len(w.line)-1], err)
 		}
+	}
+}
+
+func TestAChangeOfBranchEndsIfTheTipIsTheSame(t *testing.T) {
+	w := newRevertWorld(t)
+	w.report()
+	w.otherBranch = true
+	watching := &watcher{}
+	watching.update(&api.GetServiceResponse{Head: w.head(), HeadOfOtherBranch: true})
+	if err := w.pollAt(w.origin, w.builder(Config{}), watching); err != nil || w.otherBranch {
+		t.Errorf("an earlier tip may still drop live commits (%v)", err)
+	}
+}
+
+func TestALaterStagesDroppedCommitKeepsNoTipInDoubt(t *testing.T) {
+	w := newRevertWorld(t)
+	amended, m := w.change("b.txt", "amended"), w.mirror(w.builder(Config{}))
+	if err := m.obtain(t.Context(), w.service.Source, amended); err != nil {
+		t.Fatal(err)
+	}
+	var known api.GetServiceResponse
+	text := `{"branch": ["ID", "mistake"], "dropped": ["old"], "stages": [{"stableCommit": "ID"}, {"stableCommit": "old"}]}`
+	if err := protojson.Unmarshal([]byte(strings.ReplaceAll(text, "ID", amended)), &known); err != nil {
+		t.Fatal(err)
+	}
+	if drops, err := m.dropsLiveCommit(t.Context(), &known, amended); drops || err != nil {
+		t.Errorf("it drops a live commit: %t (%v)", drops, err)
 	}
 }

@@ -48,6 +48,7 @@ type watcher struct {
 	failure  atomic.Value              // string: why the last poll failed, or ""
 	polling  atomic.Pointer[time.Time] // when the running poll began
 	frozen   atomic.Bool               // whether the service was frozen when it was last listed
+	switched atomic.Bool               // whether it was last listed with the head of another branch
 	doubt    doubt                     // only polls use it
 	askedFor sync.Map                  // the ids of the dropped commits that the repository has been asked for
 	nudged   chan struct{}
@@ -81,6 +82,7 @@ func (b *builder) updateWatchers(ctx context.Context, listed map[string]*api.Get
 func (w *watcher) update(listed *api.GetServiceResponse) {
 	w.head.Store(listed.Head)
 	w.bases.Store(listed.Bases)
+	w.switched.Store(listed.HeadOfOtherBranch)
 	// After a thaw, commits may be waiting for a fresh look at the branch.
 	if frozen := listed.FrozenBecause != ""; w.frozen.Swap(frozen) && !frozen {
 		wait.Nudge(w.nudged)
@@ -173,6 +175,9 @@ func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
 	if tip, err := remoteTip(ctx, b.dir, w.source); err != nil {
 		return err
 	} else if tip == w.head.Load() {
+		if w.switched.Swap(false) { // This branch has the same head. If the report fails, the next listing has it repeated.
+			_, _ = call(ctx, b.controllers.ObserveCommits, &api.ObserveCommitsRequest{Service: w.service, After: tip})
+		}
 		w.upToDate(began)
 		return nil
 	}

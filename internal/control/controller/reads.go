@@ -83,6 +83,7 @@ func describeService(ctx context.Context, t *term, svc *state.Service) *api.GetS
 		Service: visibleSpec(ctx, svc.Spec), Goal: svc.GoalView(), ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause,
 		AwaitsKeep: svc.Loss != nil, FileVersion: svc.FileVersion, Head: svc.Head, HostCount: uint32(t.state.Members(svc).GetCardinality()), PendingSettings: svc.PendingSettings(),
 		Stages: t.leader.Stages(svc), Bases: svc.BasesToFetch(), BranchReadMsAgo: t.leader.BranchReadMsAgo(t.machine.now(), svc),
+		HeadOfOtherBranch: svc.HeadOfOtherBranch,
 	}
 }
 
@@ -94,7 +95,7 @@ func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api
 		for _, c := range slices.DeleteFunc(rolledBack, state.StaysOut) {
 			described.RolledBackCommits = append(described.RolledBackCommits, c.Id)
 		}
-		described.Held, described.HeadOfOtherBranch = svc.HeldChanges(req.WithBranch), svc.HeadOfOtherBranch
+		described.Held = svc.HeldChanges(req.WithBranch)
 		for _, bar := range svc.Bars[max(0, len(svc.Bars)-barsListed):] {
 			described.Barred = append(described.Barred,
 				&api.BarredBuild{Build: bar.Build, Reason: bar.Reason})
