@@ -12,7 +12,7 @@ That of CO84.
 
 ## Fix
 
-That of CO84. A departure is also refused while a host has yet to move to its stage.
+That of CO84. A departure, a rollout of settings and the entry to a stage are also refused while a host has yet to move to its stage.
 
 ## Cost
 
@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`TestATrainDoesNotDepartWithWhatItHasNotChosen` in internal/control/state. Only the script tests labels.
+`TestATrainDoesNotDepartWithWhatItHasNotChosen` in internal/control/state. `TestNoStageBeginsBeforeAHostHasMovedToItsOwn` is beside it.

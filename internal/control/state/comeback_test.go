@@ -102,3 +102,17 @@ func TestRebasingARolledBackCommitAwayMendsIt(t *testing.T) {
 		t.Error(l.Svc().CheckMended())
 	}
 }
+
+func TestNoStageBeginsBeforeAHostHasMovedToItsOwn(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	first := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"h1", "late"}}}}
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Stages = []*api.RolloutStage{{Name: "first", Hosts: first}, {Name: "rest"}}
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	shipped(l, "v2")
+	l.Enrol(api.Role_ROLE_HOST, &api.Node{Name: "late", Region: "a"})
+	enter := &api.EnterStage{Stage: 1, Sequence: l.Svc().Stable().Sequence}
+	rejected(l, &api.Command{Kind: &api.Command_EnterStage{EnterStage: enter}}, "yet to move")
+	rejected(l, &api.Command{Kind: &api.Command_RollOutSettings{RollOutSettings: l.Svc().SettingsRevision}}, "yet to move")
+}

@@ -424,6 +424,14 @@ func (s *State) prefetchNext(svc *Service, pick *api.Pick) error {
 	return nil
 }
 
+// checkGrouped refuses a rollout that the leader has decided on just before a host got other labels.
+func (s *State) checkGrouped(svc *Service) error {
+	if !TakingTurnsBack(svc.Turns) && s.NeedsRegrouping(svc) {
+		return reject(Conflict, "a host of %s has yet to move to its stage", svc.Name())
+	}
+	return nil
+}
+
 // Departure returns the command that ships a pick as it is now. Orders that are still being written may change it first.
 func (svc *Service) Departure(pick *api.Pick) *api.Command {
 	pinned := &api.Pick{Seq: pick.Seq, Because: pick.Because, At: pick.At, Cargo: svc.cargo(svc.Commit(pick.Seq))}
@@ -440,7 +448,7 @@ func (s *State) depart(svc *Service, pick *api.Pick) (*api.Rollout, error) {
 		return nil, reject(Conflict, "rollout %s is running, and a train overtakes nothing", r.Id)
 	}
 	c := svc.Commit(pick.Seq)
-	mustWait := svc.UnreadSinceMs != 0 || svc.HeadDoubtedMs != 0 || !TakingTurnsBack(svc.Turns) && s.NeedsRegrouping(svc)
+	mustWait := svc.UnreadSinceMs != 0 || svc.HeadDoubtedMs != 0 || s.checkGrouped(svc) != nil
 	if pick.Cargo != "" && (pick.Cargo != svc.cargo(c) || mustWait) {
 		return nil, reject(Conflict, "%s has changed since the train chose commit %s", svc.Name(), fleet.Short(c.Id))
 	}

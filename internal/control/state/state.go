@@ -317,6 +317,9 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_Depart:
 		return s.depart(svc, kind.Depart)
 	case *api.Command_RollOutSettings:
+		if err := s.checkGrouped(svc); err != nil {
+			return nil, err
+		}
 		return s.rollOutSettings(svc, kind.RollOutSettings)
 	case *api.Command_StartRollout:
 		return s.startRollout(svc, cmd, kind.StartRollout)
@@ -339,6 +342,9 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_Approve:
 		return s.approve(svc, cmd.By, kind.Approve)
 	case *api.Command_EnterStage:
+		if err := s.checkGrouped(svc); err != nil {
+			return nil, err
+		}
 		return s.enterStage(svc, kind.EnterStage)
 	case *api.Command_RegroupStages:
 		s.regroup(svc, svc.Running())
