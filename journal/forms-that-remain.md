@@ -7,6 +7,15 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | HO1 | An absolute `run.data` whose disk is missing at an upgraded agent's first start goes unnoticed. |
 | HO8 | A supervisor of 0.3.0 ignores a newer `drain` until it is replaced. |
 | K1 | systemd still forces a reboot after 30 minutes. |
+| K9 | A dropped tip that was never live returns if every builder sees it for 30 s. |
+| K10 | A script that is called, sourced or given to `eval` follows the shell's rules. A job that is still running is left to a trap that kills. |
+| K11 | A new leader forgets a comparison's single bad result. A command that crashes counts as having no data. |
+| K16 | A misspelt pattern, such as `*.pyy`, goes unseen. |
+| K17 | A command, or a rule whose name shows no range, may look back for over 15 minutes. |
+| K18 | A binary client that names waves must state its bake. |
+| CN71 | A rollout that has begun goes on while its commit is in doubt. |
+| CN136 | In a script that has an escape of its own, `echo` also changes those in data. |
+| CO86 | A live commit that is both rebased and reworded can be held. |
 | CO12 | A bare majority still waits if the service changed within 0.5 s of the loss. |
 | OP8 | A controller that was removed after the backup can still restore it. |
 | BY5 | For a minute, the API takes a rollout of a build that its caller has registered and no store has. With the command of 0.3.0, BY1, BY2 and BY4 remain. |

@@ -51,7 +51,7 @@ func whoWaits(e *judge.Entry) string {
 	case api.Hold_GUARD_POLICY:
 		return wait + "the service does not let Fleetwave leave commits out (source.hold)."
 	case api.Hold_GUARD_IN_ORDER:
-		return wait + "it changes files under source.in_order."
+		return wait + "it changes files under source.in_order, or was waiting when that was set."
 	case api.Hold_GUARD_MAY_FIX_ROLLBACK:
 		return wait + "it may be the fix for a build that was rolled back, or a live commit that was rewritten."
 	case api.Hold_GUARD_REVERTS_SHIPPED:

@@ -65,7 +65,7 @@ func (s *State) whyNotRevert(svc *Service, e *judge.Entry) string {
 	case len(e.CulpritProvedBy) == 0:
 		return "only a trial can convict a commit, and this one can have none on two hosts: revert it yourself if it is at fault"
 	case e.InOrder:
-		return "it changes files under source.in_order, which a canary may have acted on: merge a fix"
+		return "it is covered by source.in_order, and a canary may have acted on it: merge a fix"
 	case e.Hold.GetGuard() == api.Hold_GUARD_NEEDED:
 		return "a commit that must not be left out needs it: merge a fix"
 	case slices.ContainsFunc(e.Reverts, func(id string) bool { return svc.CommitByID(id).GetRevertedWith() != "" }):
