@@ -12,7 +12,7 @@ CO71's fix, before it was merged, took the rebased B for a repeat of A.
 
 ## Fix
 
-Dropped commits after the rolled-back one are counted too.
+A rebased commit is traced by its title. The first try only counted dropped commits, and took a dropped fix for a mend (TR90, found by reading).
 
 ## Cost
 

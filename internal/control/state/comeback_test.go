@@ -95,11 +95,15 @@ func TestAThawThatFollowsARollbackInTheLogIsRefused(t *testing.T) {
 }
 
 func TestRebasingARolledBackCommitAwayMendsIt(t *testing.T) {
-	l := withLive(t)
-	l.Merge("later")
-	rollBackLatest(l)
-	if forcePush(l, "sound", &api.Commit{Id: "rebased", Repeats: true}); l.Svc().CheckMended() != nil {
-		t.Error(l.Svc().CheckMended())
+	for subject, mended := range map[string]bool{"later": true, "live, in other words": false} {
+		l := withLive(t)
+		rollBackLatest(l)
+		observe(l, titled("later", "later"))
+		left := titled("left", subject)
+		left.Repeats = true
+		if forcePush(l, "sound", left); (l.Svc().CheckMended() == nil) != mended {
+			t.Errorf("with only %q left, the answer is %v", subject, l.Svc().CheckMended())
+		}
 	}
 }
 

@@ -121,11 +121,17 @@ func (svc *Service) CheckMended() error {
 		return nil
 	}
 	commits, newest := svc.unshippedIn(release), svc.CommitByID(release.Commit)
+	// original returns the commit after the release's that one is, or is a rebase of. It is nil if that may repeat one of the release's.
+	original := func(c *api.Commit) *api.Commit {
+		return at(svc.Queue(), slices.IndexFunc(svc.Queue(), func(o *api.Commit) bool {
+			return o.Seq > newest.Seq && !o.Repeats && (o == c || c.Repeats && o.Dropped && sameTitle(o, c))
+		}))
+	}
 	removed := 0 // by force pushes, apart from those that have only been reworded or rebased
 	for _, c := range svc.Queue() {
-		if c.Dropped && (svc.ContentsOf(release).mayHave(c) || c.Seq > newest.Seq && !c.Repeats) {
+		if c.Dropped && svc.ContentsOf(release).mayHave(c) {
 			removed++
-		} else if c.Repeats && !c.Dropped && c.Seq > newest.Seq {
+		} else if c.Repeats && !c.Dropped && c.Seq > newest.Seq && original(c) == nil {
 			removed--
 		}
 	}
@@ -135,12 +141,12 @@ func (svc *Service) CheckMended() error {
 		return StaysOut(c) && isNew && (!c.Dropped || removed > 0)
 	}
 	mergedSince := func(c *api.Commit) bool {
-		if c.Seq <= newest.Seq || c.Ignored {
+		if c.Seq <= newest.Seq || c.Ignored || c.Dropped {
 			return false
-		} else if c.Repeats {
-			return StaysOut(c) && !c.Dropped
+		} else if first := original(c); first != nil {
+			return first.Seen.GetFleetMs() >= svc.bars[release.Build].Made.FleetMs
 		}
-		return c.Seen.GetFleetMs() >= svc.bars[release.Build].Made.FleetMs
+		return StaysOut(c)
 	}
 	if slices.ContainsFunc(commits, dealtWith) || slices.ContainsFunc(svc.Queue(), mergedSince) {
 		return nil
