@@ -16,6 +16,8 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | CN71 | A rollout that has begun goes on while its commit is in doubt. |
 | CN136 | In a script that has an escape of its own, `echo` also changes those in data. |
 | CO86 | A live commit that is both rebased and reworded can be held. |
+| TR82 | A `<(...)` that fails over 10 s after its script has ended is missed. |
+| TR83 | A function that only greps, in the substitution of a test, needs `\|\| true`. |
 | CO12 | A bare majority still waits if the service changed within 0.5 s of the loss. |
 | OP8 | A controller that was removed after the backup can still restore it. |
 | BY5 | For a minute, the API takes a rollout of a build that its caller has registered and no store has. With the command of 0.3.0, BY1, BY2 and BY4 remain. |
