@@ -55,7 +55,7 @@ func (svc *Service) publishedFor(c *api.Commit) string {
 func (svc *Service) followsUnpublished(ignored *api.Commit) bool {
 	for _, e := range slices.Backward(svc.line) {
 		if e.Seq < ignored.Seq {
-			return e.Waits && svc.publishedFor(e.Commit) == ""
+			return e.Waits && len(e.Results) == 0
 		}
 	}
 	return false

@@ -134,3 +134,14 @@ func TestInOrderCoversTheCommitsThatAreWaiting(t *testing.T) {
 		t.Error("a later commit may overtake it")
 	}
 }
+
+func TestAnIgnoredTipCarriesNoCommitThatCIHasFailed(t *testing.T) {
+	l := New(t, 3, nil)
+	editSource(l, func(src *api.Source) { src.BuildCommand, src.Output = "", "" })
+	l.Merge("bad")
+	l.Must(&api.Command{Kind: &api.Command_Publish{Publish: &api.PublishRequest{Commit: "bad", Failure: "its tests fail"}}})
+	observe(l, &api.Commit{Id: "news", Ignored: true})
+	if l.Must(&api.Command{Kind: &api.Command_Publish{Publish: &api.PublishRequest{Commit: "news", Build: l.Publish("news")}}}); mayShip(l, "news") {
+		t.Error("it may ship")
+	}
+}

@@ -109,7 +109,7 @@ func (a *app) followsUnpublished(ctx context.Context, service string, seq uint64
 		}
 		for _, c := range slices.Backward(listed.Commits) {
 			if c.Seq <= seq && !c.Ignored && !c.Dropped {
-				return c.ShippedIn == "" && c.Build == "", nil
+				return c.ShippedIn == "" && c.Build == "" && len(c.FailedOn) == 0, nil
 			}
 		}
 	}
