@@ -22,6 +22,9 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | OP8 | A controller that was removed after the backup can still restore it. |
 | BY5 | For a minute, the API takes a rollout of a build that its caller has registered and no store has. With the command of 0.3.0, BY1, BY2 and BY4 remain. |
 | CN102 | A `rollback` during an upload withdraws the sound release, which is the one that `status` shows. |
+| CO70 | A release still passes its gate if its bad setting or secret was replaced by a new value, and not by the former one. |
+| CO73 | At a full gate, the newest approved release gives way to a later one, which needs its own approval. |
+| OR83 | A restore still loses the pause of a rollout that has opened no wave, or its last. |
 | SE27 | The API's Keep takes whichever signed goal its caller brings. |
 | K4 | With 9,000 audit records, labels that 0.2.0 gave after the backup are still undone. |
 | CN16 | On a terminal that does not mark pastes, one that stalls for over a second after its first line is cut. |
