@@ -55,6 +55,7 @@ A day takes about 1.4 s of one core, and shrinking one takes from seconds to a f
 
 | | Now |
 |---|---|
+| K58 | A version whose rollout was lost in a restore is excused only while it is the goal, and only that one success goes uncounted. The allowance for rollouts of secrets is still granted for each version. |
 | K59 | Only an earlier success lets an order skip the rules about commits that are left out. |
 | K60, K63 | Code and secrets may pass a gate apart only in a fallback, or in a release that a rollback or a verdict has left in place. A first try tied that to one stage, and was wrong: such a release can go on through the next gate. On an ordinary day, a secret that was rolled back may never return. |
 | K61 | The odd seeds have `going-back`. To draw it would have changed every recorded seed. The test of the first 160 seeds leaves it out, and so plays what it did before. |

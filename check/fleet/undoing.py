@@ -169,7 +169,7 @@ def restore_changes_no_host(f: Fleet) -> None:
             f.start(*f.controllers)
             time.sleep(6)
             f.note("given-up", since=backed_up)
-            f.note("kept", v="fixed")
+            f.note("kept", v="fixed", id=fixed["id"])
             restore(f, "--backup", "fleet.backup")
         f.fact("D75", f.get("GetService", service="app").get("frozenBecause"), "a service is not frozen after a restore")
         f.kill("r1", "h1")
