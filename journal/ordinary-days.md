@@ -27,13 +27,14 @@ No step of any tester's script is in the generator. A day stops at its first vio
 | Family of causes | Rule | First seed |
 |---|---|--:|
 | 1. Secret versions | `held-secret-ships` | 5 |
-| 2. The fate of settings | `held-setting-ships` | 13 |
-| 3. Earlier releases | `rollback-moves-data` | 10 |
+| 2. The fate of settings | `held-setting-ships`, `removed-setting-returns` | 13, 295 |
+| 3. Earlier releases | `fallback-moves`, `barred-build-returns`, `rollback-moves-data` | 0, 5, 10 |
+| 4. Orders' targets | `two-orders-do-more` | 30 |
 | 5. Keys | `key-confirms-another-order` | 126 |
 | 7 and 15. Contents, and reports | `falsely-not-live` | 26 |
 | 7 or 8. Holds | `held-commit-ships` | 19 |
 
-These days were not read one by one, so the family is that of the rule.
+These days were not read one by one, so the family is that of the rule. In 400 seeds no rule of families 6 (rollouts without bytes), 9 (the copy of the branch) or 10 (restores) was the first to break.
 
 ## Wrong guesses
 
@@ -49,6 +50,7 @@ Each of these made the model complain of a fleet that was right.
 ## What it has found
 
 [GE1](bugs/GE1-where-forgets-live-commits-after-a-restore.md), [GE2](bugs/GE2-a-rejected-secret-is-not-shown-as-one.md) and [GE3](bugs/GE3-keep-withdraws-a-success-that-stood.md). All three need a restore.
+Of the seeds from 100 to 399, nine more break a rule: 184, 187, 207, 222, 250, 272, 289, 292 and 329. Each is a bug of the product or of the model, and has yet to be settled.
 A day takes about 1.4 s of one core, and shrinking one takes from seconds to a few minutes.
 
 ## The loopholes in the older checks
