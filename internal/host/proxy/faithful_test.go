@@ -43,43 +43,49 @@ func TestTheStartOfAnAnswerDoesNotWaitForItsEnd(t *testing.T) {
 }
 
 func TestARequestThatTheProgramHasNotTakenIsSentAgain(t *testing.T) {
-	if echo := postAfter(t, func(f *http2.Framer, _ uint32) error { return f.WriteGoAway(0, http2.ErrCodeNo, nil) }); echo != "x" {
+	if echo := postAfter(t, "x", func(f *http2.Framer, _ uint32) error { return f.WriteGoAway(0, http2.ErrCodeNo, nil) }); echo != "x" {
 		t.Errorf("the client got %q", echo)
 	}
 }
 
 func TestARequestThatTheProgramMayHaveTakenIsNotSentAgain(t *testing.T) {
-	if postAfter(t, func(f *http2.Framer, id uint32) error { return f.WriteRSTStream(id, http2.ErrCodeProtocol) }) == "x" {
-		t.Error("the program got the request twice")
+	for _, body := range []string{"x", ""} {
+		if postAfter(t, body, func(f *http2.Framer, id uint32) error { return f.WriteRSTStream(id, http2.ErrCodeProtocol) }) == body {
+			t.Errorf("the program got the request with the body %q twice", body)
+		}
 	}
 }
 
-// postAfter posts "x" over HTTP/2 to a program that turns its first request down, and echoes later ones.
-func postAfter(t *testing.T, turnDown func(f *http2.Framer, stream uint32) error) string {
+// postAfter posts a body over HTTP/2 to a program that turns its first request down, and echoes later ones.
+func postAfter(t *testing.T, body string, turnDown func(f *http2.Framer, stream uint32) error) string {
 	renewed := false
 	dial := clientsOf(t, api.Run_FRONT_HTTP, func(conn *net.TCPConn) {
 		_, _ = io.ReadFull(conn, make([]byte, len(http2.ClientPreface)))
 		frames := http2.NewFramer(conn, conn)
 		_ = frames.WriteSettings()
 		for frame, err := frames.ReadFrame(); err == nil; frame, err = frames.ReadFrame() {
-			data, ok := frame.(*http2.DataFrame)
-			if !ok || len(data.Data()) == 0 {
+			var got []byte
+			if data, ok := frame.(*http2.DataFrame); ok {
+				got = data.Data()
+			}
+			if headers, ok := frame.(*http2.HeadersFrame); len(got) == 0 && (!ok || !headers.StreamEnded()) {
 				continue
 			}
+			stream := frame.Header().StreamID
 			if !renewed {
 				renewed = true
-				_ = turnDown(frames, data.StreamID) // The front then hangs up.
+				_ = turnDown(frames, stream) // The front then hangs up.
 				continue
 			}
 			const status200 = 0x88
-			_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: data.StreamID, BlockFragment: []byte{status200}, EndHeaders: true})
-			_ = frames.WriteData(data.StreamID, true, data.Data())
+			_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: []byte{status200}, EndHeaders: true})
+			_ = frames.WriteData(stream, true, got)
 		}
 	})
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	defer transport.CloseIdleConnections()
-	answer, err := (&http.Client{Transport: transport}).Post("http://"+dial().RemoteAddr().String(), "text/plain", strings.NewReader("x"))
+	answer, err := (&http.Client{Transport: transport}).Post("http://"+dial().RemoteAddr().String(), "text/plain", strings.NewReader(body))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -245,12 +245,24 @@ func (e *exchange) passToTransport(transport http.RoundTripper, r *http.Request)
 			cancel()
 		})()
 	}
-	var connecting atomic.Bool
+	// The transport repeats a request without a body unasked, even after a protocol error. The program may have acted on it by then.
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	protocolErrors := e.links.protocolErrors.Load()
+	var connecting, sent atomic.Bool
 	trace := &httptrace.ClientTrace{
-		GetConn: func(string) { connecting.Store(true) },
-		GotConn: func(got httptrace.GotConnInfo) { e.conn = bare(got.Conn) },
+		GetConn: func(string) {
+			if connecting.Store(true); sent.Load() && e.links.protocolErrors.Load() != protocolErrors {
+				giveUp(errNotKept)
+			}
+		},
+		WroteHeaders: func() { sent.Store(true) },
+		GotConn:      func(got httptrace.GotConnInfo) { e.conn = bare(got.Conn) },
 	}
 	err := e.passThrough(transport, r.WithContext(httptrace.WithClientTrace(ctx, trace)))
+	if err != nil && context.Cause(ctx) == errNotKept {
+		err = errNotKept
+	}
 	e.rejected = !connecting.Load() && e.hungUp.Err() == nil
 	return err
 }
