@@ -4,8 +4,12 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 
 | Bug | What remains |
 |---|---|
-| HO1 | An absolute `run.data` whose disk is missing at an upgraded agent's first start goes unnoticed. |
-| HO8 | A supervisor of 0.3.0 ignores a newer `drain` until it is replaced. |
+| M10, HO72 | A home's very first write is lost if the old program makes it after the switch. |
+| HO71 | An unknown tool's file with contents makes switches pause. |
+| HO73, HO88 | A store that fails its checks, and has yet to write to its home, is killed after its drain. A hung program that keeps a log there is waited for. |
+| HO74 | Under `stop-first` a request has four minutes at most, and 15 s behind another front than `http`. |
+| HO84 | With a drain of over two minutes and a client that stays, an older supervisor is killed with its requests. |
+| OP20 | An installed agent of 0.3.0 starts a program on empty folders once. |
 | K1 | systemd still forces a reboot after 30 minutes. |
 | K9 | A dropped tip that was never live returns if every builder sees it for 30 s. |
 | K10 | A script that is called, sourced or given to `eval` follows the shell's rules. A job that is still running is left to a trap that kills. |
