@@ -50,7 +50,16 @@ Each of these made the model complain of a fleet that was right.
 ## What it has found
 
 [GE1](bugs/GE1-where-forgets-live-commits-after-a-restore.md), [GE2](bugs/GE2-a-rejected-secret-is-not-shown-as-one.md) and [GE3](bugs/GE3-keep-withdraws-a-success-that-stood.md). All three need a restore.
-Of the seeds from 100 to 399, nine more break a rule: 184, 187, 207, 222, 250, 272, 289, 292 and 329. Each is a bug of the product or of the model, and has yet to be settled.
+Of the seeds from 100 to 399, nine more break a rule: 184, 187, 207, 222, 250, 272, 289, 292 and 329. Five have been shrunk, and have no test yet:
+
+| Seed | What is left of the day | |
+|--:|---|---|
+| 207 | `ship --build` of a commit's build, just before its builder reports it. A `hold` of that commit is then confirmed, and the commit ships. | GE4 |
+| 187 | Between a restore and `keep`, `secret delete` removes a secret that hosts use. | GE5 |
+| 184 | A ship whose bytes never come overtakes new settings. Its `abort` rejects those, although no wave had opened. | GE6 |
+| 329 | The rollback of settings in a later stage withdraws a newer build too, and does not bar it. | Perhaps intended |
+| 250 | The second of two `rollback --stop-first` answers with another rollout, and undoes nothing. | The model is wrong |
+
 A day takes about 1.4 s of one core, and shrinking one takes from seconds to a few minutes.
 
 ## The loopholes in the older checks
