@@ -246,7 +246,7 @@ func (e *exchange) passToTransport(transport http.RoundTripper, r *http.Request)
 		})()
 	}
 	// The transport repeats a request without a body unasked, even after a protocol error. The program may have acted on it by then.
-	ctx, giveUp := context.WithCancelCause(ctx)
+	sending, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	protocolErrors := e.links.protocolErrors.Load()
 	var connecting, sent atomic.Bool
@@ -259,8 +259,8 @@ func (e *exchange) passToTransport(transport http.RoundTripper, r *http.Request)
 		WroteHeaders: func() { sent.Store(true) },
 		GotConn:      func(got httptrace.GotConnInfo) { e.conn = bare(got.Conn) },
 	}
-	err := e.passThrough(transport, r.WithContext(httptrace.WithClientTrace(ctx, trace)))
-	if err != nil && context.Cause(ctx) == errNotKept {
+	err := e.passThrough(transport, r.WithContext(httptrace.WithClientTrace(sending, trace)))
+	if err != nil && context.Cause(sending) == errNotKept {
 		err = errNotKept
 	}
 	e.rejected = !connecting.Load() && e.hungUp.Err() == nil
