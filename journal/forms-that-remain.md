@@ -22,6 +22,19 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | CO86 | A live commit that is both rebased and reworded can be held. |
 | TR82 | A `<(...)` that fails over 10 s after its script has ended is missed. |
 | TR83 | A function that only greps, in the substitution of a test, needs `\|\| true`. |
+| CO24 | Controllers still trust their own clocks. |
+| CO25 | A host does not wait for slow controllers before it counts as cut off. |
+| K33 | Keys that an old identity folder lists can still order a restore. |
+| X120 | With round trips of over 10 s there is no leader. The fix was tested only in virtual time. |
+| CN121, OP24 | Tokens that 0.3.0 made outlive their maker, and so do those for machines after `retire`. |
+| CO102 | Stores of 0.3.0 do not stop such a restore. |
+| TR11 | `where` does not know a merge's commits beyond 5,000. |
+| TR29 | It remains for commits that a trial holds. |
+| TR68 | It remains for a change only of numbers that is squashed into another. |
+| OP1 | `history` offers a release that every store has lost. |
+| BY26 | Read back from a bucket, chunks that differ from their base's take their full room. |
+| CN126 | If the only store with the newer log does not answer, the older is printed. |
+| CN129 | A producer that fails by itself looks finished. |
 | CO12 | A bare majority still waits if the service changed within 0.5 s of the loss. |
 | OP8 | A controller that was removed after the backup can still restore it. |
 | BY5 | For a minute, the API takes a rollout of a build that its caller has registered and no store has. With the command of 0.3.0, BY1, BY2 and BY4 remain. |
@@ -38,7 +51,7 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 
 ## Fixes whose tests are thin
 
-- FL7 has no Go test of its own.
+- FL7, CN128, OP21 and OP22 have no Go test of their own. The changes to forges ran only against stand-ins. SE27's asking of every host is untested.
 - Many new tests were never run without their fix: those of `volume`, of build scripts, and most of those for input. For them the evidence is the tester's script, which showed the bug before and does not now.
 - Only the cost of uploading before the order was timed.
 - A second reader (a model) found that `lab/play/rollback.go` accepted more refusals than the product's rule gives, and that `explore` allows an unheld file to go out before a held one, as SE44 requires. The first now counts the two minutes to the order, and the second allows that only on the stable build.

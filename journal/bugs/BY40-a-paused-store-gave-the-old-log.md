@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model), in "host-fixes".
 
-**How it showed.** `logs build` printed an earlier build's failure.
+**How it showed.** Only by reading: `logs build` could print an earlier build's failure. The tester's script never showed it.
 
 **Cause.** The first fix of CN126 went by a store's last write, and a store that is resumed writes the old log last.
 
