@@ -1,0 +1,1 @@
+../connectors/lib.py

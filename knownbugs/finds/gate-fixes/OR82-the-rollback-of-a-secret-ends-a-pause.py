@@ -1,0 +1,26 @@
+"""A commit's rollout brings a held secret, and is paused in its first wave. `rollback --secret` then sends the commit to every host.
+The control only pauses."""
+from trainlib import *
+
+
+def file(**rollout):
+    settings = json.loads(service(rollout=rollout))
+    settings['run']['env'] = {'KEY': {'secret': 'key'}}
+    return json.dumps(settings)
+
+
+def scenario():
+    first = prepare()
+    must_fw('secret', 'set', 'web', 'key', input='old-key-value'), apply(file()), live(first)
+    apply(file(waves=[33, 100], bake='5s')), must_fw('secret', 'set', 'web', 'key', '--hold', input='new-key-value')
+    land('doubtful', doubt=1)
+    need(until(lambda: ever(lambda files: 'doubt' in files), 30), 'no wave opened')
+    order('pause', 'web')
+    if not CONTROL:
+        order('rollback', 'web', '--secret', 'key')
+    spread = all_serve('doubt', 25)
+    show('history', 'web'), tell()
+    return bool(spread)
+
+
+main(scenario)

@@ -1,0 +1,21 @@
+"""A commit is in its first wave when a force push takes it off the branch. The
+commit goes on to every host, and stays. The control pushes a commit on top."""
+from trainlib import *
+
+
+def scenario():
+    begin()
+    apply(service(rollout={'waves': [33, 100], 'bake': '45s'}))
+    bad = land('harmful', harm=1)
+    need(until(lambda: ever(lambda files: 'harm' in files), 30), 'no wave opened')
+    git('reset', '-q', '--hard', 'HEAD~')
+    if CONTROL:
+        commit('on top')
+    push(), time.sleep(5)
+    show('status', 'web', lines=30)
+    spread = all_serve('harm', 55)
+    tell(bad)
+    return bool(spread)
+
+
+main(scenario)

@@ -1,0 +1,25 @@
+"""CI reports that a commit has failed, or with CASE=hold an operator holds it. CI then publishes the next commit, which changes nothing
+under source.paths, and the stopped commit goes out. The control does not publish that."""
+from trainlib import *
+
+
+def publish(one):
+    order('publish', 'src/app', '-s', 'web', '--commit', one)
+
+
+def scenario():
+    first = prepare()
+    apply(service(build=None, output=None, paths=['app']))
+    publish(first), live(first)
+    bad = land('harmful', harm=1)
+    hold(bad) if CASE == 'hold' else order('publish', '-s', 'web', '--commit', bad, '--failed', 'its tests fail')
+    write('src/NEWS', 'second\n')
+    news = land('only news')
+    if not CONTROL:
+        publish(news)
+    shipped = all_serve('harm', 12)
+    tell(bad, news)
+    return bool(shipped)
+
+
+main(scenario)

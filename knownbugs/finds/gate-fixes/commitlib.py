@@ -1,0 +1,1 @@
+../core-3/commitlib.py

@@ -1,0 +1,1 @@
+../operations-2/lib.py
