@@ -1,4 +1,4 @@
-"""A commit is in its first wave when a force push takes it off the branch. The
+"""A commit is in its first wave when a force push takes it off the branch. `status` says that the fleet stays as it is, while the
 commit goes on to every host, and stays. The control pushes a commit on top."""
 from trainlib import *
 
@@ -12,10 +12,10 @@ def scenario():
     if CONTROL:
         commit('on top')
     push(), time.sleep(5)
-    show('status', 'web', lines=30)
+    said = ' '.join(show('status', 'web', lines=30)[1].split())
     spread = all_serve('harm', 55)
     tell(bad)
-    return bool(spread)
+    return bool(spread) and 'stays as it is' in said
 
 
 main(scenario)
