@@ -51,7 +51,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "two-at-once", Promise: "P3", What: "a stop-first program starts while the old one is still draining",
-		Edits: []Edit{{"internal/host/reconcile/advance.go", "if m.awaitsExit(r) {", "if false {"}},
+		Edits: []Edit{{"internal/host/reconcile/advance.go", "if m.awaitsExit(r) || m.awaitsRoom(r) {", "if m.awaitsRoom(r) {"}},
 		Check: []string{"explore", "--with", "stop-first", "--seeds", "20"},
 	},
 	{
