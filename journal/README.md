@@ -182,3 +182,4 @@ day and a 10 GB program.
 | [known-from-the-documents](known-from-the-documents.md), [known-from-the-journal](known-from-the-journal.md) | The bugs M1 to M47 and K1 to K79, as a model read them at 0.3.0. One that is fixed has a file in [bugs](bugs). |
 | [work-set-aside](work-set-aside.md) | The features that CI refused after 0.3.0, and what became of their fixes. |
 | [forms-that-remain](forms-that-remain.md) | What is left of bugs that count as fixed, and which fixes have thin tests. |
+| [Leads from reading the fixes](leads-from-reading.md) | Suspected bugs that nobody has reproduced. |

@@ -103,3 +103,11 @@ The second run, at 270e3827, failed only `TestChaosWithEverythingMixed`, in two 
   One of the eight failed otherwise, on two cores that it shared with four fleets and a compiler: commits took a second each, and the last rollout missed its 15 s.
 
 `store.TestARestartedStoreKnowsWhichLogsAreCut` failed once, because its folder gained a file while it was being removed. A builder's call can outlive the server, and began its log after the store had stopped. A stopped store now begins none.
+
+## The runs at 4f4378ec and 9a75fb93
+
+| What failed | Cause |
+|---|---|
+| `script.TestTheChecksNeitherHideAFailureNorMakeOne` | The product. A `<(...)` could fail after its reader had been judged. It is now waited for. |
+| `mutation.TestEveryPromiseHasABugThatStillApplies` | The fix of HO87 changed a line that a planted bug replaces. |
+| `agent.TestEachAgentWaitsForTheFormerFoldersProgramToSave`, with the race detector | Since OP31 and OP33 an agent lists the run folders many times as it starts, and leaves three links there. Earlier tests had left 18,000 links and 2,300 folders on that machine, and the agent was still listing them after 30 s. Links are now passed over without a system call. That package then took 35 s, and not 458, but most of the leftovers had been removed too, so the change's own share is not known. Links are still never removed before a reboot. |

@@ -339,3 +339,12 @@ func TestASecretThatOnlyTheNewBuildCanUseIsHeldAgain(t *testing.T) {
 		wantRunning(l, "v4/main-2")
 	}
 }
+
+func TestASecretWhoseOneTryIsAbortedDoesNotShipWithTheNextBuild(t *testing.T) {
+	l := withPasswords(t)
+	holdSecret(l, "main-2")
+	l.Must(fail(baking(l, "v2"), api.Cause_CAUSE_VERDICT))
+	l.Must(abortOrder(settingsOpened(l)))
+	shipped(l, "v3")
+	wantRunning(l, "v3/main-1")
+}

@@ -317,7 +317,7 @@ func (svc *Service) rejectChanges(changes []*api.SettingsChange, r *api.Rollout,
 		if change.Secret != nil && slices.ContainsFunc(fleet.SecretRefs(svc.Stable().GetRun()), refersTo(change.Secret.Id)) {
 			continue // Hosts return to this very version.
 		}
-		if change.WasHeld { // The build that it was held for may need it.
+		if change.WasHeld && !byOperator { // The build that it was held for may need it.
 			change.State, change.Held = api.SettingsChange_STATE_WAITING, true
 			continue
 		}

@@ -64,8 +64,13 @@ func allRecords() (records []*record) {
 	if runDirOf("") == "" {
 		return nil
 	}
-	runDirs, _ := filepath.Glob(filepath.Join(filepath.Dir(runDirOf("")), "*"))
-	for _, runDir := range slices.DeleteFunc(runDirs, func(path string) bool { return !isOwnFolder(path) }) {
+	parent := filepath.Dir(runDirOf(""))
+	entries, _ := os.ReadDir(parent)
+	for _, entry := range entries {
+		runDir := filepath.Join(parent, entry.Name())
+		if !entry.IsDir() || !isOwnFolder(runDir) { // The links of every agent since the boot lie here too.
+			continue
+		}
 		if r := readRecord(runDir); runDirOf(r.Dir) == runDir {
 			records = append(records, r)
 		}
