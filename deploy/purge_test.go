@@ -271,6 +271,26 @@ exec %[3]s "$@"`, store+c.folder, root, real)
 	}
 }
 
+func TestAPurgeRemovesNoFolderAndNoClaimThroughALink(t *testing.T) {
+	root := t.TempDir()
+	store, folder := root+"/var/lib/fleetwave/store/", paths("data/builds/HASH/tree/a")[0]
+	configure(t, root, "")
+	makeFiles(t, store, folder+"/orders/1", folder+"/zzz/1")
+	devtest.Run(t, "sh", "-c", `mkdir -p "$1/orders" && ln -s orders "$1/7"`, "-", root+"/other")
+	real, err := exec.LookPath("rmdir")
+	if err != nil {
+		t.Fatal(err)
+	}
+	swap := fmt.Sprintf(`#!/bin/sh
+case "$*" in *zzz*) mv %[1]s %[2]s/moved && ln -s %[2]s/other %[1]s && ln -s %[2]s/other %[4]sdata/users ;; esac
+exec %[3]s "$@"`, store+folder, root, real, store)
+	devtest.Run(t, "sh", "-c", `mkdir "$1" && echo "$2" >"$1/rmdir" && chmod +x "$1/rmdir"`, "-", root+"/bin", swap)
+
+	purge(t, root)
+
+	expectFiles(t, root, true, "moved", "other/orders", "other/7")
+}
+
 // The roles' real files show that the script knows every name, and that it leaves no folder either.
 func TestAPurgeLeavesNothingOfTheRolesOfTheFirstVersion(t *testing.T) {
 	root := t.TempDir()
