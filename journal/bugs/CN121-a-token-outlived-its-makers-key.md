@@ -11,3 +11,6 @@
 **Cost.** One stored field. Tokens that 0.3.0 made last as before, for up to 30 days.
 
 **Test.** `TestTokensEndWithTheirMakersKey`.
+
+**Later.** A token that names no maker now counts as every admin's, so the first admin to be retired or revoked ends those of 0.3.0. That costs new tokens for machines after such a `hosts revoke`.
+Tokens for machines outlive `retire` on purpose: they are handed to machines, and were never the maker's alone.

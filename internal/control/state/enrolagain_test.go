@@ -30,7 +30,8 @@ func TestTokensEndWithTheirMakersKey(t *testing.T) {
 			by    string
 			role  api.Role
 			lasts bool
-		}{{"bob", api.Role_ROLE_ADMIN, false}, {"bob", api.Role_ROLE_HOST, hostsGoOn}, {"cat", api.Role_ROLE_ADMIN, true}}
+		}{{"bob", api.Role_ROLE_ADMIN, false}, {"bob", api.Role_ROLE_HOST, hostsGoOn}, {"cat", api.Role_ROLE_ADMIN, true},
+			{"", api.Role_ROLE_ADMIN, false}, {"", api.Role_ROLE_HOST, hostsGoOn}} // Those of 0.3.0 name no maker.
 		for _, c := range tokens {
 			l.Must(&api.Command{By: c.by, Kind: &api.Command_CreateToken{CreateToken: &api.Token{Hash: Hash(c.by + c.role.String()), Role: c.role, TtlMs: 60_000}}})
 		}

@@ -241,7 +241,7 @@ func (s *State) changeNode(by string, change *api.ChangeNodeRequest) error {
 		}
 		did = "revoked the key of"
 		s.revoke(n)
-		s.endTokensOf(n.Name, true)
+		s.endTokensOf(n, true)
 	case api.ChangeNodeRequest_ACTION_LABEL:
 		return s.relabel(by, n, change)
 	case api.ChangeNodeRequest_ACTION_ALLOW_LEAVE:

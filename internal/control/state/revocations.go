@@ -84,7 +84,7 @@ func (s *State) revoke(n *api.Node) {
 			r.Admins = slices.DeleteFunc(r.Admins, func(admin *api.Node) bool { return bytes.Equal(admin.PublicKey, n.PublicKey) })
 		})
 	}
-	s.endTokensOf(n.Name, false)
+	s.endTokensOf(n, false)
 	if n.Role == api.Role_ROLE_STORE {
 		s.forgetStore(n.Name)
 	}

@@ -60,10 +60,11 @@ func (s *State) createToken(by string, t *api.Token) error {
 }
 
 // endTokensOf keeps somebody whose key is revoked from getting another with a token of their own. Those for machines may be in daily
-// use, so they end only if the key may have been stolen.
-func (s *State) endTokensOf(maker string, forMachinesToo bool) {
+// use, so they end only if the key may have been stolen. A token of 0.3.0 names no maker, so it may be any admin's.
+func (s *State) endTokensOf(maker *api.Node, forMachinesToo bool) {
 	s.data.Tokens = slices.DeleteFunc(s.data.Tokens, func(t *api.Token) bool {
-		return t.MadeBy == maker && t.UsedBy == nil && (forMachinesToo || fleet.IsOperator(t.Role))
+		theirs := t.MadeBy == maker.Name || t.MadeBy == "" && maker.Role == api.Role_ROLE_ADMIN
+		return theirs && t.UsedBy == nil && (forMachinesToo || fleet.IsOperator(t.Role))
 	})
 }
 
