@@ -56,3 +56,5 @@ Of 316 shell scripts of a Debian system, 310 were accepted, and `bash -n` read t
 Still unseen: a failure inside `eval`, a trap or another script, in `>(...)` after its command has ended, and in a job that is still running when a script that has a `kill` ends, or calls `exit`.
 
 Taking the checks out was weighed again. Plain bash would have to refuse `make && make test` before a further line, any `$(...)` in an argument, and `| head`, all of which the manual of 0.3.0 allows. Stored services would stop building. So they stay.
+
+A `<(...)` that is killed, or that exits with an error on a closed pipe, looks like tests that crashed or failed. It fails the build, and `|| true` inside it says that it may.

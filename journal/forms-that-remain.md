@@ -20,13 +20,11 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | CN71 | A rollout that has begun goes on while its commit is in doubt. |
 | CN136 | In a script that has an escape of its own, `echo` also changes those in data. |
 | CO86 | A live commit that is both rebased and reworded can be held. |
-| TR82 | A `<(...)` that fails over 10 s after its script has ended is missed. |
 | TR83 | A function that only greps, in the substitution of a test, needs `\|\| true`. |
 | CO24 | Controllers still trust their own clocks. |
 | CO25 | A host does not wait for slow controllers before it counts as cut off. |
 | K33 | Keys that an old identity folder lists can still order a restore. |
 | X120 | With round trips of over 10 s there is no leader. The fix was tested only in virtual time. |
-| CN121, OP24 | Tokens that 0.3.0 made outlive their maker, and so do those for machines after `retire`. |
 | CO102 | Stores of 0.3.0 do not stop such a restore. |
 | TR11 | `where` does not know a merge's commits beyond 5,000. |
 | TR29 | It remains for commits that a trial holds. |

@@ -27,3 +27,6 @@ None.
 Whether the failure of a `<(...)` counted then depended on whether it came before its reader ended, and CI saw a row of the tests pass that should fail. The outer shell now waits for those that are running,
 and their failures count unless the statement handles them. It waits 10 s at most, which a build with `<(tail -f log)` pays once. A later failure is still missed.
 `wait -n` removes one mark, and not those of all the jobs that have ended (TR89, found by reading).
+
+One that is still running after those 10 s now fails the build, with the remedy, since nobody knows how it will end. `<(tail -f log || true)` is no longer waited for.
+The test is `TestASubstitutionThatOutlivesTheScriptIsNotTakenForASuccess`.

@@ -64,7 +64,7 @@ fleetwave_mark() {
 }
 
 # Tells the outer shell that a <(...) is running or, without an argument, that it has ended and left any mark.
-fleetwave_running() { printf %s "${1-}" >|"$fleetwave_marks.running.$BASHPID"; } 2>/dev/null
+fleetwave_running() { [[ $fleetwave_options != *e* ]] || printf %s "${1-}" >|"$fleetwave_marks.running.$BASHPID"; } 2>/dev/null
 
 fleetwave_expanded() {
 	local status=$? mark=$fleetwave_marks.$BASHPID.$1

@@ -6,7 +6,11 @@ shopt -s nullglob
 # A <(...) may fail after its reader has finished. One such as `tail -f` never ends, so the wait is bounded.
 SECONDS=0
 for mark in "$marks".running.*; do
-	while [[ $status == 0 && -s $mark && $SECONDS -lt 10 ]] && kill -0 "${mark##*.}" 2>/dev/null; do
+	while [[ $status == 0 && -s $mark ]] && kill -0 "${mark##*.}" 2>/dev/null; do
+		if ((SECONDS >= 10)); then
+			echo 'fleetwave: a <(...) is still running: follow its command with `wait $!`, or end it with `|| true` if its result does not matter' >&2
+			status=1
+		fi
 		command -p sleep 0.05
 	done
 	: >"$mark"

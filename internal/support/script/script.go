@@ -258,12 +258,12 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 			c.searches[member] = isTest(stmt) && isGrep(member)
 		}
 		before, after := beforeWriter, ""
-		if s.writes { // It may outlive its command.
+		countsUnread := !p.tested || p.asserted || mustAnswer
+		if s.writes && countsUnread && !s.mayFail() { // It may outlive its command.
 			before, after = strings.Replace(before, ";", "; fleetwave_running yes;", 1), "; fleetwave_running"
 		}
 		c.insert(start(s.stmts[0]), before)
 		c.list(s.stmts, place{leave: "exit", lax: true})
-		countsUnread := !p.tested || p.asserted || mustAnswer
 		c.insert(s.end, fmt.Sprintf("%s || fleetwave_mark %d %t%s", afterWriter, number, countsUnread, after))
 	}
 	c.command(stmt, p)

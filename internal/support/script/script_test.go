@@ -321,3 +321,20 @@ func TestSoundScriptsDoWhatTheyDid(t *testing.T) {
 		}
 	}
 }
+
+func TestASubstitutionThatOutlivesTheScriptIsNotTakenForASuccess(t *testing.T) {
+	const slow = "echo a; while [ -e /proc/$PPID ]; do sleep 0.1; done; false"
+	for text, want := range map[string]string{
+		"grep -q a <(" + slow + ")":                 "end fails",
+		"grep -q a <({ " + slow + "; } || true)":    "end",
+		"read -r line < <(" + slow + ") || true":    "end",
+		"grep -q a <(sh -c 'echo a; kill $$' || :)": "end",
+	} {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			if got := run(t, text+"\necho end", Build); got != want {
+				t.Errorf("%q gave %q, want %q", text, got, want)
+			}
+		})
+	}
+}

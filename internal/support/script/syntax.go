@@ -289,6 +289,12 @@ func (s substitution) steps() (steps []*syntax.Stmt) {
 	return steps
 }
 
+// mayFail reports whether all of a substitution is followed by `|| true`.
+func (s substitution) mayFail() bool {
+	or := binary(s.stmts[0], syntax.OrStmt)
+	return len(s.stmts) == 1 && or != nil && calls(or.Y, "true", ":")
+}
+
 // isProbe reports whether a substitution asks for something that may well not be there: it begins with a command that looks things up,
 // or with one whose errors it discards.
 func (s substitution) isProbe() bool {
