@@ -9,7 +9,6 @@ import (
 	"math"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -26,10 +25,9 @@ var (
 	// otherOrigin is that of a client from elsewhere.
 	otherOrigin = netip.IPv4Unspecified()
 
-	// spareSources are for those, and for when no port is left on an address of the host.
-	spareSources = netip.MustParsePrefix("240.70.87.0/24")
-	// reserved is the range around those. The internet does not use it, but some private networks do.
-	reserved = netip.MustParsePrefix("240.0.0.0/4")
+	// spareSources are for those, and for when no port is left on an address of the host. RFC 7526 retired this range without
+	// giving it to anybody. Unlike 240.0.0.0/4, private networks do not use it, and libraries do not count it as private.
+	spareSources = netip.MustParsePrefix("192.88.99.128/25")
 )
 
 // originOf returns the address from which the context's client should reach the program. A health check has no client, and is local.
@@ -144,23 +142,10 @@ func routeSpareSources() error {
 	if routes, _ := netlink.RouteGet(first); len(routes) > 0 && routes[0].Type == unix.RTN_LOCAL {
 		return nil
 	}
-	routes, err := netlink.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{Table: unix.RT_TABLE_UNSPEC}, netlink.RT_FILTER_TABLE)
-	if err != nil {
-		return err
-	}
-	if i := slices.IndexFunc(routes, leadsToReserved); i >= 0 {
-		return fmt.Errorf("it has a route to %v, so other machines may have the addresses of %v", routes[i].Dst, spareSources)
-	}
 	return netlink.RouteReplace(&netlink.Route{
 		Dst:   &net.IPNet{IP: first, Mask: net.CIDRMask(spareSources.Bits(), spareSources.Addr().BitLen())},
 		Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST, LinkIndex: loopbackIndex,
 	})
-}
-
-// leadsToReserved reports whether a route shows that the host's network uses the reserved range.
-func leadsToReserved(route netlink.Route) bool {
-	to, err := netip.ParsePrefix(route.Dst.String())
-	return err == nil && reserved.Contains(to.Addr()) && to != spareSources && !route.Dst.IP.Equal(net.IPv4bcast)
 }
 
 func connectFrom(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {

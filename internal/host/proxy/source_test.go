@@ -109,7 +109,7 @@ func TestOnlyALocalClientIsPassedOnFromLoopback(t *testing.T) {
 				// Each finds the connection to the program that the one before has left.
 				for _, c := range [][2]string{
 					{"127.0.0.1", "127.0.0.1"}, {"192.0.2.1", "192.0.2.1"}, {"198.51.100.1", "198.51.100.1"},
-					{"::1", "127.0.0.1"}, {"2001:db8::1", "240.70.87.1"},
+					{"::1", "127.0.0.1"}, {"2001:db8::1", "192.88.99.129"},
 				} {
 					if got := seenAs(t, front, c[0], how); got != c[1] {
 						t.Errorf("with %s a client of %s comes from %s, want %s", how, c[0], got, c[1])
@@ -125,7 +125,7 @@ func TestAHostWithoutIPv4PassesNoRemoteClientOnFromLoopback(t *testing.T) {
 		return
 	}
 	front := openFront(t, ":0", api.Run_FRONT_TCP, backendThatTellsAddresses(t, api.Run_FRONT_TCP))
-	if got := seenAs(t, front, "2001:db8::1", "HTTP/1"); got != "240.70.87.1" {
+	if got := seenAs(t, front, "2001:db8::1", "HTTP/1"); got != "192.88.99.129" {
 		t.Errorf("the client comes from %s", got)
 	}
 }
@@ -135,11 +135,19 @@ type remoteClient struct{ net.Conn }
 func (remoteClient) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(203, 0, 113, 7)} }
 func (remoteClient) LocalAddr() net.Addr  { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
 
-func TestNoAddressesAreTakenFromANetworkThatUsesTheReservedRange(t *testing.T) {
-	if !inOwnNetwork(t, "241.0.0.5/32") {
+func TestAHostOnANetworkOfClassEKeepsItsNeighboursAndPassesNoClientOffAsItself(t *testing.T) {
+	if !inOwnNetwork(t, "192.0.2.1/32", "241.0.0.5/32") {
 		return
 	}
-	if err := routeSpareSources(); err == nil {
+	conn, err := backendThatTellsAddresses(t, api.Run_FRONT_TCP).Dial(withClient(t.Context(), remoteClient{}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if source := ipOf(conn.LocalAddr()); source.String() == "192.0.2.1" || netip.MustParsePrefix("240.0.0.0/4").Contains(source) {
+		t.Errorf("the client comes from %s", source)
+	}
+	if routes, _ := netlink.RouteGet(net.IPv4(240, 70, 87, 1)); len(routes) > 0 {
 		t.Error("the host has taken addresses that its neighbours may have")
 	}
 }
@@ -176,7 +184,7 @@ func TestARemoteClientIsNotPassedToAnInheritedSocketFromLoopback(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	if got := ipOf(conn.LocalAddr()).String(); got != "240.70.87.1" {
+	if got := ipOf(conn.LocalAddr()).String(); got != "192.88.99.129" {
 		t.Errorf("the client comes from %s", got)
 	}
 }
