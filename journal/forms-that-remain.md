@@ -12,15 +12,12 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | OP20 | An installed agent of 0.3.0 starts a program on empty folders once. |
 | K1 | systemd still forces a reboot after 30 minutes. |
 | K9 | A dropped tip that was never live returns if every builder sees it for 30 s. |
-| K10 | A script that is called, sourced or given to `eval` follows the shell's rules. A job that is still running is left to a trap that kills. |
 | K11 | A new leader forgets a comparison's single bad result. A command that crashes counts as having no data. |
 | K16 | A misspelt pattern, such as `*.pyy`, goes unseen. |
 | K17 | A command, or a rule whose name shows no range, may look back for over 15 minutes. |
 | K18 | A binary client that names waves must state its bake. |
 | CN71 | A rollout that has begun goes on while its commit is in doubt. |
-| CN136 | In a script that has an escape of its own, `echo` also changes those in data. |
 | CO86 | A live commit that is both rebased and reworded can be held. |
-| TR83 | A function that only greps, in the substitution of a test, needs `\|\| true`. |
 | CO24 | Controllers still trust their own clocks. |
 | CO25 | A host does not wait for slow controllers before it counts as cut off. |
 | K33 | Keys that an old identity folder lists can still order a restore. |

@@ -21,3 +21,7 @@ A script that relied on dash to expand escapes in a file's text needs `printf %b
 ## Test
 
 `TestTheChecksNeitherHideAFailureNorMakeOne` in internal/support/script.
+
+## Why the rest stays
+
+`echo "$x"` is the same line in a script for 0.3.0, which counts on dash to expand what `x` holds, and in one for bash, which counts on it not to. Either choice changes the bytes of one of them. `printf` means the same in both.

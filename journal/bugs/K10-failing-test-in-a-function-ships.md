@@ -21,3 +21,8 @@ Scripts that let a substitution fail need `|| true`. A background job needs `wai
 ## Test
 
 `TestACommandEndsAtItsFirstFailingLine` in internal/support/script.
+
+## A trap that kills a server
+
+`./tests &` with no `wait` passed if the script had a trap to kill its server. A job that is left to a trap now fails the build, unless the trap has killed it: `TestATrapExcusesOnlyTheJobsThatItKills`.
+What `pkill` has killed cannot be seen, nor the text of `eval` and `source` before it runs. See `knownbugs/K10`.

@@ -150,11 +150,17 @@ fleetwave_ends_soon() {
 	done
 }
 
+# Fails if a job has ended. Otherwise it leaves a file, which a trap removes by killing the job or waiting for it.
+fleetwave_leave() {
+	builtin kill -0 "$1" 2>/dev/null || return
+	"$fleetwave_kills_unseen" || echo 'the script has left a job running: `wait` for it, or `kill` it' >|"$fleetwave_marks.$1.job"
+}
+
 # Ends the script. A job that is still running is left alone only if a trap may kill it, or something unseen may have tried to.
 fleetwave_end() {
 	local job status=$?
 	for job in "${!fleetwave_jobs[@]}"; do
-		[[ $- != *e* ]] || { [[ $fleetwave_kills_at_exit$fleetwave_kills_unseen == *true* ]] && builtin kill -0 "$job" 2>/dev/null; } ||
+		[[ $- != *e* ]] || { [[ $fleetwave_kills_at_exit$fleetwave_kills_unseen == *true* ]] && fleetwave_leave "$job"; } ||
 			{ fleetwave_ends_soon "$job" && fleetwave_wait "$job"; } || status=$?
 	done
 	return "$status"

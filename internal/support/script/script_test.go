@@ -338,3 +338,23 @@ func TestASubstitutionThatOutlivesTheScriptIsNotTakenForASuccess(t *testing.T) {
 		})
 	}
 }
+
+func TestATrapExcusesOnlyTheJobsThatItKills(t *testing.T) {
+	for trap, want := range map[string]string{
+		`'kill $server'`:          "end fails",
+		`"kill $server"`:          "end fails",
+		`'kill $server $tests'`:   "end",
+		`'kill $server; kill $!'`: "end",
+		`'kill $(jobs -p)'`:       "end",
+		`'kill %1 %2'`:            "end",
+		`'jobs -p | xargs kill'`:  "end",
+		`"jobs -p | xargs kill"`:  "end",
+		`stop`:                    "end",
+	} {
+		text := "stop() { kill $server $tests; }; sleep 5 >&- & server=$!; trap " + trap + " EXIT\n" +
+			"{ while [ -e /proc/$$ ]; do sleep 0.1; done; false; } & tests=$!\necho end"
+		if got := run(t, text, Build); got != want {
+			t.Errorf("with the trap %s it gave %q, want %q", trap, got, want)
+		}
+	}
+}

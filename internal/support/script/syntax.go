@@ -231,11 +231,16 @@ func killsUnseen(file *syntax.File) (found bool) {
 			if !calls(&syntax.Stmt{Cmd: node}, "kill") {
 				look(node, "kill")
 			}
+			if stmt := (&syntax.Stmt{Cmd: node}); calls(stmt, "trap") {
+				found = found || mentions(stmt, killsByAnotherProgram)
+			}
 		}
 		return true
 	})
 	return found
 }
+
+var killsByAnotherProgram = regexp.MustCompile(`\b(pkill|killall|(xargs|sudo|env|command|builtin)\b.*\bkill)\b|/kill\b`)
 
 var (
 	quietOption  = regexp.MustCompile(`^(-[a-zA-Z]*q[a-zA-Z]*|--quiet|--silent)$`)
