@@ -20,4 +20,4 @@ If `leave` is killed before its call and an admin then revokes the key, a repeat
 
 ## Tests
 
-The tester's script. It has no Go test.
+The tester's script, and `cli.TestLeaveHasNotedItsCallBeforeItCanBeKilledInIt`.

@@ -75,7 +75,7 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, ti
 		switch stage := found.GetStage(); {
 		case stage == "live" || stage == "ignored":
 			return a.show(found, func() { a.printCommit(found) })
-		case stage == "failed" || stage == "dropped" || stage == "reverted":
+		case stage == "failed" || stage == "dropped" || stage == "reverted" || stage == "held" && found.Commit.GetCulpritBecause() != "":
 			a.show(found, func() { a.printCommit(found) })
 			return &exitError{code: ExitRolledBack}
 		case connect.CodeOf(err) == connect.CodeNotFound:

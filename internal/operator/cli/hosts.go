@@ -257,28 +257,32 @@ const askedToLeaveFile = "asked-to-leave"
 func (a *app) leaveCommand() *cobra.Command {
 	return command("leave", "Retire this host for good, as its machine shuts down", a.connected(func(ctx context.Context, _ []string) error {
 		a.givesOrder = true
-		// Leaving revokes the key, which closes the connection. So the answer is often the refusal of a repeated call. But an admin may
-		// have revoked the key instead, so that means success only if some call with this key may have been carried out.
-		asked := filepath.Join(a.id.Dir(), askedToLeaveFile)
-		_, neverAsked := os.Stat(asked)
-		_ = atomicfile.WriteFile(asked, nil, 0o600) // Without it, only a repeat of this command fails.
-		done, err := a.client.Leave(ctx, &api.LeaveRequest{})
-		mayHaveLeft := neverAsked == nil || !client.Refused(err)
-		if !mayHaveLeft {
-			_ = os.Remove(asked)
-		}
-		if connect.CodeOf(err) == connect.CodeUnauthenticated && strings.Contains(err.Error(), identity.ErrRevoked.Error()) {
-			if !mayHaveLeft {
-				return refusedError(fmt.Errorf("this host's key has been revoked, so it cannot leave by itself: "+
-					"it counts until an admin has run `fleetwave hosts retire %s`", a.id.Node().Name))
-			}
-			done, err = &api.Done{}, nil
-		}
-		if client.Refused(err) {
-			return refusedError(err)
-		} else if err != nil {
-			return &exitError{ExitUnknown, fmt.Errorf("it is unknown whether this host has left: %s\nIt is safe to repeat the command", client.Message(err))}
-		}
-		return a.showf(done, "This host's key is revoked, and it is out of the fleet. `fleetwave drain` stops its programs.")
+		return a.leave(ctx, a.id.Dir(), a.id.Node().Name)
 	}))
+}
+
+func (a *app) leave(ctx context.Context, identityDir, host string) error {
+	// Leaving revokes the key, which closes the connection. So the answer is often the refusal of a repeated call. But an admin may
+	// have revoked the key instead, so that means success only if some call with this key may have been carried out.
+	asked := filepath.Join(identityDir, askedToLeaveFile)
+	_, neverAsked := os.Stat(asked)
+	_ = atomicfile.WriteFile(asked, nil, 0o600) // Without it, only a repeat of this command fails.
+	done, err := a.client.Leave(ctx, &api.LeaveRequest{})
+	mayHaveLeft := neverAsked == nil || !client.Refused(err)
+	if !mayHaveLeft {
+		_ = os.Remove(asked)
+	}
+	if connect.CodeOf(err) == connect.CodeUnauthenticated && strings.Contains(err.Error(), identity.ErrRevoked.Error()) {
+		if !mayHaveLeft {
+			return refusedError(fmt.Errorf("this host's key has been revoked, so it cannot leave by itself: "+
+				"it counts until an admin has run `fleetwave hosts retire %s`", host))
+		}
+		done, err = &api.Done{}, nil
+	}
+	if client.Refused(err) {
+		return refusedError(err)
+	} else if err != nil {
+		return &exitError{ExitUnknown, fmt.Errorf("it is unknown whether this host has left: %s\nIt is safe to repeat the command", client.Message(err))}
+	}
+	return a.showf(done, "This host's key is revoked, and it is out of the fleet. `fleetwave drain` stops its programs.")
 }

@@ -96,7 +96,7 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 			return err
 		}
 		if enrolOnly && token != "" {
-			return checkEnrolledAsAsked(ctx, n.id, asked)
+			return checkEnrolledAsAsked(ctx, n.id, asked, token)
 		} else if enrolOnly {
 			return nil
 		}

@@ -56,6 +56,11 @@ func (id *Identity) SameFleet(other *Identity) bool {
 	return (*id.roots.Load())[0].Equal((*other.roots.Load())[0])
 }
 
+// HasRoot reports whether a fingerprint is that of a root which this identity's fleet is known to have had.
+func (id *Identity) HasRoot(fingerprint []byte) bool {
+	return slices.ContainsFunc(*id.roots.Load(), func(root *x509.Certificate) bool { return bytes.Equal(Fingerprint(root), fingerprint) })
+}
+
 // ParseToken is the inverse of String.
 func ParseToken(text string) (Token, error) {
 	text = strings.TrimSpace(text)

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+)
+
+// commitAnswers gives each of its answers once.
+type commitAnswers struct {
+	apiconnect.ControlClient
+	answers []*api.GetCommitResponse
+}
+
+func (c *commitAnswers) GetCommit(context.Context, *api.GetCommitRequest) (next *api.GetCommitResponse, _ error) {
+	next, c.answers = c.answers[0], c.answers[1:]
+	return next, nil
+}
+
+func TestTheWaitForAHeldCommitEndsOnlyIfItIsTheCulprit(t *testing.T) {
+	for _, because := range []string{"", "it crashes"} {
+		a := &app{stdout: io.Discard, client: &client.Client{ControlClient: &commitAnswers{answers: []*api.GetCommitResponse{
+			{Stage: "held", Commit: &api.Commit{CulpritBecause: because}}, {Stage: "live", Commit: &api.Commit{}},
+		}}}}
+		var exit *exitError
+		err := a.awaitCommit(t.Context(), &api.GetCommitRequest{}, time.Hour)
+		if failed := errors.As(err, &exit) && exit.code == ExitRolledBack; failed != (because != "") || !failed && err != nil {
+			t.Errorf("a culprit because %q: %v", because, err)
+		}
+	}
+}
+
+type onLeave struct {
+	apiconnect.MembershipClient
+	call func()
+}
+
+func (o onLeave) Leave(context.Context, *api.LeaveRequest) (*api.Done, error) {
+	o.call()
+	return &api.Done{}, nil
+}
+
+func TestLeaveHasNotedItsCallBeforeItCanBeKilledInIt(t *testing.T) {
+	dir, noted := t.TempDir(), os.ErrNotExist
+	a := &app{stdout: io.Discard, client: &client.Client{MembershipClient: onLeave{call: func() {
+		_, noted = os.Stat(filepath.Join(dir, askedToLeaveFile))
+	}}}}
+	if err := a.leave(t.Context(), dir, "h1"); err != nil || noted != nil {
+		t.Errorf("the command says %v, and the note %v", err, noted)
+	}
+}
