@@ -20,8 +20,10 @@ type stageOrder struct {
 	succeeded   []*api.Release
 	// joined has the ids of the fallbacks, and of the releases that a rollback has left in some stage.
 	joined map[string]bool
-	// returnedTo has, in the place of releases, the secrets that `rollback --secret` has left in a stage.
-	returnedTo map[releaseInStage]bool
+	// swapped has, for the secrets that `rollback --secret` has left in a release, those that it had before. secrets has the last that
+	// each release was seen with, by its rollout.
+	swapped map[string][]string
+	secrets map[releaseInStage]string
 }
 
 type releaseInStage struct {
@@ -41,7 +43,7 @@ func (w *run) drawStages() []*api.RolloutStage {
 	w.checker.order = stageOrder{
 		stages:      stagesByRegion(pick(w, []int64{0, 2000, 10_000})),
 		succeededAt: map[releaseInStage]time.Duration{}, approved: map[releaseInStage]bool{},
-		joined: map[string]bool{}, returnedTo: map[releaseInStage]bool{},
+		joined: map[string]bool{}, swapped: map[string][]string{}, secrets: map[releaseInStage]string{},
 	}
 	w.every(4*time.Second, w.tendGates)
 	return w.checker.order.stages
@@ -139,11 +141,20 @@ func (c *checker) checkStageOrder(h *host, release *api.Release) {
 }
 
 func (c *checker) passedInParts(stage int, release *api.Release) bool {
-	passedWith := func(part func(*api.Release) string) bool {
-		return slices.ContainsFunc(c.order.succeeded, func(r *api.Release) bool { return part(r) == part(release) && c.whyNotPassed(stage, r) == "" })
+	passedWith := func(part func(*api.Release) string, values ...string) bool {
+		return slices.ContainsFunc(c.order.succeeded, func(r *api.Release) bool { return slices.Contains(values, part(r)) && c.whyNotPassed(stage, r) == "" })
+	}
+	// Secrets that an operator has put in the place of others need no gate that those had passed.
+	secrets := []string{secretsOf(release)}
+	for i := 0; i < len(secrets); i++ {
+		for _, former := range c.order.swapped[secrets[i]] {
+			if !slices.Contains(secrets, former) {
+				secrets = append(secrets, former)
+			}
+		}
 	}
 	joined := c.order.joined[fleet.ReleaseID(release.Build, release.Run)]
-	return joined && passedWith(codeOf) && (passedWith(secretsOf) || c.order.returnedTo[releaseInStage{secretsOf(release), stage}])
+	return joined && passedWith(codeOf, codeOf(release)) && passedWith(secretsOf, secrets...)
 }
 
 // noteJoined notes the releases in which an entry may have put code together with other secrets than it came with.
@@ -153,18 +164,18 @@ func (c *checker) noteJoined(cmd *api.Command) {
 	for _, a := range svc.Goal.GetAssignments() {
 		o.joined[a.Good.GetFallback().GetId()] = true
 	}
-	if cmd.GetRollback() == nil && cmd.GetFail().GetCause() != api.Cause_CAUSE_VERDICT {
-		return
-	}
+	rollsBack := cmd.GetRollback() != nil || cmd.GetFail().GetCause() == api.Cause_CAUSE_VERDICT
 	for i, stage := range svc.Stages {
 		left := slices.Clone(stage.Good)
 		for _, waiting := range stage.Waiting {
 			left = append(left, waiting.Release)
 		}
 		for _, r := range left {
-			if o.joined[r.Id] = true; cmd.GetRollback().GetSecret() != "" {
-				o.returnedTo[releaseInStage{secretsOf(r), i}] = true
+			key, now := releaseInStage{r.Rollout, i}, secretsOf(r)
+			if former := o.secrets[key]; cmd.GetRollback().GetSecret() != "" && former != "" && former != now {
+				o.swapped[now] = append(o.swapped[now], former)
 			}
+			o.secrets[key], o.joined[r.Id] = now, o.joined[r.Id] || rollsBack
 		}
 	}
 }

@@ -63,6 +63,9 @@ func (m *Model) checkTarget(e event) {
 		if to := e.rollout(request.To); to != nil && e.Stages[0].Stable.GetBuild() != to.Release.Build {
 			m.violate("wrong-target", "the rollback to rollout %s has led to build %s", to.Id, short(e.Stages[0].Stable.GetBuild()))
 		}
+		if request.StopFirst && request.Secret == "" && len(e.undone) == 0 {
+			return // It only stops the programs of what has been rolled back already, whichever of those rollouts its answer names.
+		}
 	case *api.ApproveRequest:
 		if request.Build != "" && request.Build != hit.GetRelease().GetBuild() || request.Rollout != "" && request.Rollout != e.Rollout {
 			m.violate("wrong-target", "{%v} has approved rollout %s", request, e.Rollout)
