@@ -26,7 +26,6 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | TR11 | `where` does not know a merge's commits beyond 5,000. |
 | TR29 | It remains for commits that a trial holds. |
 | TR68 | It remains for a change only of numbers that is squashed into another. |
-| OP1 | `history` offers a release that every store has lost. |
 | BY26 | Read back from a bucket, chunks that differ from their base's take their full room. |
 | CN126 | If the only store with the newer log does not answer, the older is printed. |
 | CN129 | A producer that fails by itself looks finished. |
@@ -34,10 +33,10 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | OP8 | A controller that was removed after the backup can still restore it. |
 | BY5 | For a minute, the API takes a rollout of a build that its caller has registered and no store has. With the command of 0.3.0, BY1, BY2 and BY4 remain. |
 | CN102 | A `rollback` during an upload withdraws the sound release, which is the one that `status` shows. |
-| CO70 | A release still passes its gate if its bad setting or secret was replaced by a new value, and not by the former one. |
+| CO70 | A release still passes its gate if its bad setting or secret was replaced together with the build. |
 | CO73 | At a full gate, the newest approved release gives way to a later one, which needs its own approval. |
 | OR83 | A restore still loses the pause of a rollout that has opened no wave, or its last. |
-| SE27 | The API's Keep takes whichever signed goal its caller brings. |
+| SE27 | If no relay has the last goal, the API's Keep takes whichever its caller has found on hosts. |
 | K4 | With 9,000 audit records, labels that 0.2.0 gave after the backup are still undone. |
 | CN16 | On a terminal that does not mark pastes, one that stalls for over a second after its first line is cut. |
 | CN19 | Of a stored password of the form `digits/...`, git may name the digits as a port. |
@@ -46,7 +45,7 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 
 ## Fixes whose tests are thin
 
-- FL7, CN128, OP21 and OP22 have no Go test of their own. The changes to forges ran only against stand-ins. SE27's asking of every host is untested.
+- FL7, OP21 and OP22 have no Go test of their own. The changes to forges ran only against stand-ins. SE27's asking of every host is untested.
 - Many new tests were never run without their fix: those of `volume`, of build scripts, and most of those for input. For them the evidence is the tester's script, which showed the bug before and does not now.
 - Only the cost of uploading before the order was timed.
 - A second reader (a model) found that `lab/play/rollback.go` accepted more refusals than the product's rule gives, and that `explore` allows an unheld file to go out before a held one, as SE44 requires. The first now counts the two minutes to the order, and the second allows that only on the stable build.

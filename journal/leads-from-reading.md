@@ -9,10 +9,8 @@ A second reader (a model) read 4f4378ec to 9a75fb93, and ran nothing. The other 
 | state/settings.go | A secret that was held, and then failed alone, goes out with every later build. If it is really bad, sound builds fail. That is a cost of OR80's fix. |
 | supervisor/home.go | An unhealthy store with files in its home is killed if it writes nothing within 30 s of its signal. That is a cost of HO88's fix. |
 | supervisor/starter.go | After an agent's upgrade, `'$DATA'` in a stored release's shell text is no longer expanded. Only the changelog warns. |
-| lab/explore/stages.go | After `rollback --secret` the checker excuses the secrets of every waiting release. |
 | rollout/trials.go | Two sick canaries can convict a sound commit. |
 | state/forge.go | Changing or removing `source.forge` abandons proposals, as in CN54. |
 | relay | It keeps its route through a follower after the network has healed. |
-| `explore --days` | Seeds 222, 272 and 289 fail, and are unread. In 292 and 329 a rollback of settings withdraws a newer build without barring it. 250 is the model's own error. |
 
 CO47's Go test went when its fix was undone, so only the tester's script shows it.

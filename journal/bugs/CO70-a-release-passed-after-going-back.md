@@ -11,3 +11,8 @@
 **Cost.** Its other changes wait for the later release. A setting that is replaced by a third value does not count as going back.
 
 **Test.** `state.TestAReleaseThatTheFirstStageWentBackFromStaysAtItsGate`
+
+## A third value
+
+A release now also stays at its gate if mere settings replace one of its values or secrets in the stage before, and set out before its soak has ended. A value that changes together with a build does not count: it may do so with each build, and then none would ever pass.
+The cost: a value that is changed by itself more often than the soak lasts keeps the gate shut, until an approval names a release. The test is `state.TestAValueThatIsCorrectedDuringItsSoakStaysAtItsGate`.

@@ -1,9 +1,13 @@
-# GE2: after a restore, a rejected secret is not shown as one
+# GE2: after a restore, a rejected secret was not shown as one
 
-**Found by** `fleetwave-lab explore --days`, with seed 27, in virtual time only.
+**Found by** `fleetwave-lab explore --days`, in virtual time, with seed 27.
 
-**How it showed.** A bad secret is rolling out when a backup from before it is restored. After `keep` it fails. Another bad value is set, and fails too. The pending settings list its variable as rejected, but no rejected secret.
+**How it showed.** A bad secret was rolling out when an older backup was restored. After `keep` it failed. Another bad value failed too, and was shown as a rejected setting.
 
-**The cause,** from reading: the new version gets the lost one's number, and `setSecret` calls `pinLostSecrets` before it queues the new one. So the service's settings go on naming the lost version.
+**Cause.** The new version got the lost one's number, so the settings went on naming the lost one.
 
-**Not fixed,** and no fix has been tried. The test is in `knownbugs/GE2`.
+**Fix.** A new version's number is above every one that the service names.
+
+**Cost.** None.
+
+**Test.** `state.TestAVersionThatARestoreHasLostKeepsItsNumber`

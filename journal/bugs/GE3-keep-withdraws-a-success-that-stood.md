@@ -1,9 +1,13 @@
-# GE3: `keep` withdraws a success that stood
+# GE3: `keep` withdrew a success that stood
 
-**Found by** `fleetwave-lab explore --days`, with seed 79, in virtual time only.
+**Found by** `fleetwave-lab explore --days`, in virtual time, with seed 79.
 
-**How it showed.** Two commits ship, and a backup is taken. The older build is shipped again with bad settings, and barred. After a restore and `keep`, its first success is shown as withdrawn, and `where` calls its commit `failed`. The stable build has that commit.
+**How it showed.** Two commits shipped before a backup. The older build was shipped again, and barred. After a restore and `keep`, its first success was shown as withdrawn, and its commit as `failed`.
 
-**The cause** has not been traced. `keep` seems to take every success of a build that the goal lists as withdrawn to have been withdrawn, and its commits not to have shipped.
+**Cause.** Every success of a build that the goal bars was taken to have been withdrawn.
 
-**Not fixed,** and no fix has been tried. The test is in `knownbugs/GE3`.
+**Fix.** A withdrawal takes every later build with it. So a success stands if the goal still names a later build of the record's.
+
+**Cost.** None.
+
+**Test.** `explore.TestWhereCallsLiveWhatEveryHostServes`

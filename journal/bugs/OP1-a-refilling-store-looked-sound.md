@@ -10,7 +10,7 @@
 Counting every build that it lacks would raise an alarm with each commit. The first try also counted those that it had yet to hash, or to read from its bucket. They are in no danger, and a restarted store then stayed unhealthy for minutes.
 `hosts retire` refuses the last holder. `hosts revoke`, which must work at once on a stolen store, is the way to give its builds up, so no flag was added.
 
-**What remains.** If the builds are lost all the same, `history` still offers them, and `rollback --to` refuses.
+**Later.** If the builds were lost all the same, `history` still offered them. It no longer does (`state.TestHistoryOffersNoBuildThatTheStoresHaveLost`).
 
 **Cost.** One field each in the inventory and in `Describe`. Retiring a dead last holder takes two orders.
 

@@ -15,3 +15,7 @@
 ## The forms that remained
 
 If some relay has no goal, the command now asks every host, 500 at a time. One in 200 may be silent, as in a success. This has not been timed in a large fleet. A caller of the API still chooses its own evidence.
+
+## The API
+
+The leader now refuses a plain keep if a connected relay reports a newer goal than the order brings, whoever calls. A goal that only hosts have is still the caller's to find, since no controller hears from hosts. The test is `rollout.TestAPlainKeepMustBringTheNewestGoalThatARelayHas`.

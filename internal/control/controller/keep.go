@@ -14,7 +14,7 @@ import (
 
 // Keep believes the goal in the request only by the fleet's signature, since it has come from a host or a relay.
 func (c control) Keep(ctx context.Context, req *api.KeepRequest) (*api.GetServiceResponse, error) {
-	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Keep{Keep: req}}
+	cmd := &api.Command{By: caller(ctx).GetName(), Key: req.Key, Service: req.Service, Kind: &api.Command_Keep{Keep: req}}
 	if req.LastGoal != nil {
 		cmd.LastGoal = &api.Goal{}
 		if err := c.Identity.Open(req.LastGoal, cmd.LastGoal); err != nil {
@@ -30,6 +30,9 @@ func (c control) Keep(ctx context.Context, req *api.KeepRequest) (*api.GetServic
 		}
 		req.LastGoal = nil // A repeat of the order may bring a newer one.
 	}
+	if err := termOf(ctx).checkLastGoal(cmd); err != nil {
+		return nil, refusal(err)
+	}
 	return orderThenRead(ctx, cmd, func(t *term, _ state.Result) (*api.GetServiceResponse, uint64, error) {
 		svc, err := t.state.Service(req.Service)
 		if err != nil {
@@ -37,6 +40,12 @@ func (c control) Keep(ctx context.Context, req *api.KeepRequest) (*api.GetServic
 		}
 		return describeService(ctx, t, svc), restsOn(t, svc), nil
 	})
+}
+
+func (t *term) checkLastGoal(keep *api.Command) error {
+	t.machine.Lock()
+	defer t.machine.Unlock()
+	return t.leader.CheckLastGoal(keep)
 }
 
 // keepLabels comes before a host's certificate is renewed. If a restore has lost a change of its labels, it makes that change again, so

@@ -170,7 +170,12 @@ func (control) Approve(ctx context.Context, req *api.ApproveRequest) (*api.Rollo
 }
 
 func (control) ChangeNode(ctx context.Context, req *api.ChangeNodeRequest) (*api.Node, error) {
-	cmd := &api.Command{Key: req.Key, Kind: &api.Command_ChangeNode{ChangeNode: req}}
+	cmd := &api.Command{By: caller(ctx).GetName(), Key: req.Key, Kind: &api.Command_ChangeNode{ChangeNode: req}}
+	if req.Action == api.ChangeNodeRequest_ACTION_RETIRE {
+		if err := termOf(ctx).checkCopiesInReach(ctx, cmd); err != nil {
+			return nil, refusal(err)
+		}
+	}
 	receipt, err := orderForReceipt(ctx, cmd)
 	return receipt.GetNode(), err
 }

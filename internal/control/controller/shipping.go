@@ -36,3 +36,23 @@ func (t *term) checkStored(ctx context.Context, cmd *api.Command) error {
 	}
 	return err
 }
+
+// checkCopiesInReach refuses to retire a store on the last word of the others. After an election they get a moment to connect.
+func (t *term) checkCopiesInReach(ctx context.Context, cmd *api.Command) error {
+	var only *api.Build
+	name := cmd.GetChangeNode().Name
+	err := t.awaitDurable(ctx, func() bool {
+		n := t.state.Node(name)
+		if _, answered := t.state.Answered(cmd); answered || n.GetRole() != api.Role_ROLE_STORE || t.state.Revoked(n.PublicKey) {
+			return true
+		}
+		only = t.leader.OnlyCopyInReach(name, t.state.Services())
+		return only == nil
+	})
+	if errors.Is(err, errNotDurable) && only != nil {
+		return &state.Rejection{Kind: state.Conflict, Message: fmt.Sprintf(
+			"%s may have the only copy of build %s of %s, since the other stores that had it are out of reach: bring one back first",
+			name, fleet.Short(only.Id), only.Service)}
+	}
+	return err
+}

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -56,6 +57,21 @@ func (t *term) SomeRelayHasANewerGoal() bool {
 		}
 	}
 	return false
+}
+
+// CheckLastGoal refuses a plain keep that brings an older goal than some relay has.
+func (t *term) CheckLastGoal(keep *api.Command) error {
+	svc, _ := t.state.Service(keep.Service)
+	if _, answered := t.state.Answered(keep); answered || svc == nil || svc.Loss == nil || keep.GetKeep().Recorded || keep.GetKeep().Build != "" {
+		return nil
+	}
+	for _, report := range t.reports.relays {
+		if said := report.aggregates[svc.Name()]; said != nil && said.goalEpoch > max(keep.LastGoal.GetEpoch(), svc.Loss.KnownEpoch) {
+			return &state.Rejection{Kind: state.Conflict, Message: fmt.Sprintf(
+				"relay %s has a newer goal of %s than this order brings: run `fleetwave keep` where that relay can be reached", report.name, svc.Name())}
+		}
+	}
+	return nil
 }
 
 func (r *relayReport) noteUnrecorded(a *api.Aggregate) {

@@ -82,3 +82,16 @@ func TestRetiringASilentRelayDoesNotEndTheWaitForKeep(t *testing.T) {
 		t.Error("the word of the other, which may be stale, has ended the wait")
 	}
 }
+
+func TestAPlainKeepMustBringTheNewestGoalThatARelayHas(t *testing.T) {
+	r := overruled(t, 2, "relay")
+	r.runFor(10 * time.Second)
+	for ahead := range uint64(3) {
+		keep := &api.Command{
+			Service: r.Svc().Name(), LastGoal: &api.Goal{Epoch: r.Svc().Loss.KnownEpoch + ahead}, Kind: &api.Command_Keep{Keep: &api.KeepRequest{}},
+		}
+		if err := r.leader.CheckLastGoal(keep); (err == nil) != (ahead == 2) {
+			t.Errorf("with a goal that is %d ahead of the record: %v", ahead, err)
+		}
+	}
+}

@@ -164,6 +164,19 @@ func (s *stores) InSomeStore(build string) bool {
 	return false
 }
 
+// OnlyCopyInReach returns a build of a store's whose other copies count only on the last word of stores that are gone, or nil.
+func (s *stores) OnlyCopyInReach(store string, services []*state.Service) *api.Build {
+	for _, svc := range services {
+		for _, b := range svc.Builds {
+			elsewhere := slices.ContainsFunc(b.Stores, func(other string) bool { return other != store && s.inventories[other][b.Id] })
+			if !elsewhere && len(b.Stores) > 1 && slices.Contains(b.Stores, store) {
+				return b
+			}
+		}
+	}
+	return nil
+}
+
 // missing reports whether some stores are connected, and none of them holds the build.
 func (s *stores) missing(build string) bool { return s.AnyStoreConnected() && !s.InSomeStore(build) }
 

@@ -147,3 +147,18 @@ func TestNoRolloutOpensOnTheLastWordOfAStoreThatIsGone(t *testing.T) {
 		t.Error("no wave has opened, although the store is back")
 	}
 }
+
+func TestTheLastWordOfAStoreThatIsGoneLetsNoOtherRetire(t *testing.T) {
+	r := newRig(t, 3, nil)
+	holds := &api.Inventory{Builds: []string{r.Publish("v1")}}
+	r.leader.Inventory("store-a", holds)
+	if r.leader.StoreLost("store-b"); r.leader.OnlyCopyInReach("store-a", r.Services()) == nil {
+		t.Error("the last holder may go")
+	}
+	if r.leader.OnlyCopyInReach("store-b", r.Services()) != nil {
+		t.Error("the lost store may not go")
+	}
+	if r.leader.Inventory("store-b", holds); r.leader.OnlyCopyInReach("store-a", r.Services()) != nil {
+		t.Error("one of two holders may not go")
+	}
+}

@@ -205,6 +205,8 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 			c.ShippedIn, svc.Stable().GetRollout())
 	case c.Dropped:
 		return "dropped", "a force push took it off the branch, or the service has left that branch"
+	case svc.CommitByID(svc.Stable().GetCommit()).GetDropped() && svc.ContentsOf(svc.Stable()).Has(c):
+		return "live", "it shipped in rollout " + svc.Stable().Rollout + ", with a later commit that is no longer on the branch"
 	case carrier != nil:
 		return "rolling_out", fmt.Sprintf("rollout %s has opened %d of %d waves, and is waiting for %s",
 			carrier.Id, len(carrier.Waves), len(carrier.Policy.WavesPercent), cmp.Or(waiting, "its next step"))

@@ -15,6 +15,9 @@ import (
 // This file is the plain keep. It brings a record up to the last goal, so that the next goal moves no host. Whatever the record has stays,
 // unless the goal shows that it has been undone or replaced.
 
+// byUnknown is the author of an order that only the goal shows.
+const byUnknown = "unknown"
+
 func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
 	placement := cmp.Or(svc.Loss.Placement, svc.Spec)
 	stages := stagesIn(last)
@@ -141,11 +144,21 @@ func (s *State) recordLostRollbacks(svc *Service, last *api.Goal, first *stageIn
 			return earlier.Build == r.Build && earlier.Commit == r.Commit && stands && fleet.Moved(earlier.Run, r.Run) == ""
 		})
 	}
-	undone := func(r *api.Release) bool {
-		return r.Sequence > first.stable.GetSequence() || barredIn(last, r.Build) && svc.Barred(r.Build) == nil || passedOver[r.Sequence]
+	// A withdrawal takes every later build with it. So if one of those stands, an earlier build was barred only when it went out again.
+	var standsThrough uint64
+	builds := map[string]bool{}
+	for _, r := range slices.Backward(svc.Good()) {
+		if !builds[r.Build] && !barredIn(last, r.Build) && first.names(r) {
+			standsThrough = r.Sequence
+		}
+		builds[r.Build] = true
 	}
-	svc.dropReleases(undone)
-	s.markSuccessesWithdrawn(svc, withdrawal{by: "unknown", comment: "the hosts' goal says so"}, undone)
+	barred := func(r *api.Release) bool { return barredIn(last, r.Build) && svc.Barred(r.Build) == nil }
+	undone := func(r *api.Release) bool {
+		return r.Sequence > first.stable.GetSequence() || barred(r) && r.Sequence > standsThrough || passedOver[r.Sequence]
+	}
+	svc.dropReleases(func(r *api.Release) bool { return barred(r) || undone(r) })
+	s.markSuccessesWithdrawn(svc, withdrawal{by: byUnknown, comment: "the hosts' goal says so"}, undone)
 	svc.unshipCommits(undone)
 }
 
@@ -170,6 +183,18 @@ func (s *State) adoptGoodReleases(svc *Service, stage int, inGoal *stageInGoal) 
 	}
 }
 
+// behindLostReleases reports whether a stage may have run unknown releases between a good one and the next. Its hosts may then have dropped that build.
+func (svc *Service) behindLostReleases(stage int, r *api.Release) bool {
+	var next *api.Release
+	for _, good := range svc.goodIn(stage) {
+		if good.Sequence > r.Sequence {
+			next = good
+		}
+	}
+	return next.GetSequence() > r.Sequence+1 && next.Build != r.Build && svc.Rollout(next.Rollout).GetOrderedBy() == byUnknown &&
+		svc.Rollout(r.Rollout).GetOrderedBy() != byUnknown
+}
+
 // adoptBuild sees to it that the build of a release in the goal is on record, and not barred.
 func (s *State) adoptBuild(svc *Service, r *api.Release) {
 	if svc.Build(r.Build) == nil {
@@ -189,7 +214,7 @@ func (s *State) lostRollout(svc *Service, stage int, r, previous *api.Release) *
 	toSeq := svc.CommitByID(r.Commit).GetSeq()
 	return &api.Rollout{
 		Id: r.Rollout, Service: svc.Name(), Release: r, Previous: previous, Policy: fleet.PolicyWithoutLogins(svc.Spec.Policy),
-		OrderedBy: "unknown", Accepted: s.data.Now, Stage: at(svc.Spec.Stages, stage).GetName(), StageIndex: uint32(stage),
+		OrderedBy: byUnknown, Accepted: s.data.Now, Stage: at(svc.Spec.Stages, stage).GetName(), StageIndex: uint32(stage),
 		FromSeq: min(svc.ShippedSeq, toSeq), ToSeq: toSeq, SettingsRevision: r.SettingsRevision,
 	}
 }

@@ -93,7 +93,7 @@ func (svc *Service) EarlierReleases() []*api.Release {
 	kept := svc.keptReleases()
 	stable, code := svc.Stable(), codeOf(svc.Stable())
 	return slices.DeleteFunc(kept, func(r *api.Release) bool {
-		return r.Build == stable.GetBuild() && codeOf(r) == code || fleet.Moved(stable.GetRun(), r.Run) != ""
+		return r.Build == stable.GetBuild() && codeOf(r) == code || fleet.Moved(stable.GetRun(), r.Run) != "" || !held(svc.Build(r.Build))
 	})
 }
 

@@ -76,10 +76,22 @@ func (r Contents) isBuildOf(c *api.Commit) bool {
 
 // Has reports whether the release has a commit's change.
 func (r Contents) Has(c *api.Commit) bool {
-	if c == nil || r.tip == nil || slices.Contains(r.release.Without, c.Id) || !r.reaches(c) {
+	if c == nil || slices.Contains(r.release.GetWithout(), c.Id) {
+		return false
+	} else if r.tip == nil {
+		return r.lostTipFollows(c)
+	}
+	return r.reaches(c) && !r.hasDroppedRevertOf(c) && !r.applies(r.svc.CommitByID(c.RevertedBy))
+}
+
+// lostTipFollows reports whether the release was built after a backup, from a commit that the restore has lost, while c was on the branch
+// then and still is. If a force push has dropped the lost one, no builder will ever report it.
+func (r Contents) lostTipFollows(c *api.Commit) bool {
+	if r.release.GetCommit() == "" || c.Dropped || c.RevertedBy != "" || r.svc.Build(r.release.Build).GetRecovered() == nil {
 		return false
 	}
-	return !r.hasDroppedRevertOf(c) && !r.applies(r.svc.CommitByID(c.RevertedBy))
+	carrier := r.svc.Rollout(c.ShippedIn)
+	return carrier != nil && carrier.Release.Sequence < r.release.Sequence && r.svc.Build(carrier.Release.Build).GetRecovered() == nil
 }
 
 // mayHave is Has, but also true of a dropped commit that may have been an ancestor of a dropped tip.

@@ -28,6 +28,9 @@ func (svc *Service) addFreeze(operator, reason string) {
 		svc.FrozenBy = nil
 	}
 	svc.FrozenBecause, svc.DespiteFreezeSequence = withReason(svc.FrozenBecause, reason), 0
+	if svc.Loss != nil {
+		svc.Loss.Froze = false
+	}
 	if operator != "" && !slices.Contains(svc.FrozenBy, operator) {
 		svc.FrozenBy = newest(append(svc.FrozenBy, operator), maxFreezers)
 	}
@@ -39,9 +42,6 @@ func (s *State) freeze(svc *Service, by, reason string) error {
 	}
 	svc.addFreeze(by, by+": "+reason)
 	svc.Next = nil
-	if svc.Loss != nil {
-		svc.Loss.Froze = false
-	}
 	s.record(by, "froze %s: %s", svc.Name(), reason)
 	return nil
 }

@@ -161,11 +161,12 @@ func (svc *Service) lostHold() string {
 
 // keepRecord has hosts go to the releases on record. A rollout that is running there gets the ending that it has had since.
 func (s *State) keepRecord(svc *Service, cmd *api.Command, last *api.Goal) error {
-	releases := svc.stableReleases()
+	releases, next := svc.stableReleases(), svc.stableReleases()
 	if r := svc.Running(); r != nil && last != nil && svc.succeededIn(last, r) {
 		releases = append(releases, r.Release)
+		next[r.StageIndex] = r.Release
 	}
-	err := svc.checkNotWithdrawn(last, releases...)
+	err := cmp.Or(svc.checkNotWithdrawn(last, releases...), svc.checkNothingMoves(last, next...), svc.checkSomebodyHas(last, next...))
 	if err == nil {
 		s.endAsInGoal(svc, cmd, last)
 	}
@@ -191,6 +192,32 @@ func (svc *Service) checkNotWithdrawn(last *api.Goal, releases ...*api.Release) 
 	return nil
 }
 
+// checkNothingMoves refuses releases, one for each of the first stages, that have other data, another user or another port than hosts have now.
+func (svc *Service) checkNothingMoves(last *api.Goal, releases ...*api.Release) error {
+	if last == nil {
+		return nil
+	}
+	stages := stagesIn(last)
+	for i, r := range releases {
+		if now := stages[min(i, len(stages)-1)].stable; now != nil && r != nil && fleet.Moved(now.Run, r.Run) != "" {
+			return reject(Conflict, "the hosts of %s have another %s than is on record, which this would take back: "+
+				"keep what they run, or apply the file that you want and choose with --build", svc.Name(), fleet.Moved(now.Run, r.Run))
+		}
+	}
+	return nil
+}
+
+// checkSomebodyHas refuses releases whose builds hosts have left, and stores have deleted, since the record was made.
+func (svc *Service) checkSomebodyHas(last *api.Goal, releases ...*api.Release) error {
+	for _, r := range releases {
+		onHosts := func(now *api.Release) bool { return now.Build == r.Build }
+		if last != nil && r != nil && !held(svc.Build(r.Build)) && !slices.ContainsFunc(fleet.Releases(last), onHosts) {
+			return reject(Conflict, "no store has build %s of %s any more: keep what runs, or another build", fleet.Short(r.Build), svc.Name())
+		}
+	}
+	return nil
+}
+
 // keepBuild makes a build the only good one of every stage, with the newest settings.
 func (s *State) keepBuild(svc *Service, cmd *api.Command, prefix string, last *api.Goal) error {
 	build, err := FindBuild(prefix, svc)
@@ -203,6 +230,11 @@ func (s *State) keepBuild(svc *Service, cmd *api.Command, prefix string, last *a
 	}
 	if build.Ready == nil {
 		return reject(Conflict, "build %s is not in stores of two regions", fleet.Short(build.Id))
+	}
+	if svc.latestApplied().GetRevision() <= svc.Loss.KnownRevision { // A file that has been applied since is meant.
+		if err := svc.checkNothingMoves(last, &api.Release{Run: svc.settingsWith(changes)}); err != nil {
+			return err
+		}
 	}
 	svc.nameCommitOf(release)
 	svc.skipLostSequences(cmd.LastGoal)

@@ -50,7 +50,7 @@ func (s *State) undoRollout(svc *Service, cmd *api.Command, req *api.RollbackReq
 	}
 	undo := svc.relistSuccesses(bad.Release.Build)
 	f := svc.faultOf(bad, true)
-	if err := cmp.Or(svc.checkSomethingIsLeft(bad, f), s.checkReturns(svc, cmd, f)); err != nil {
+	if err := cmp.Or(svc.checkSomethingIsLeft(bad, f), s.checkReturns(svc, cmd, f), s.checkBarsNothingUnseen(svc, bad, f)); err != nil {
 		undo()
 		return nil, err
 	}
@@ -80,6 +80,10 @@ func (svc *Service) checkSomethingIsLeft(bad *api.Rollout, f fault) error {
 		if len(stage.Good) > 0 && svc.leftIn(i, f) == nil {
 			return reject(Conflict, "%s has no earlier good build to return to%s: %s",
 				svc.Name(), suffix(" in stage ", at(svc.Spec.Stages, i).GetName()), svc.otherWayBack(f))
+		}
+		if back := svc.leftIn(i, f); back != nil && !held(svc.Build(back.Build)) && svc.behindLostReleases(i, back) {
+			return reject(Conflict, "a restore has lost the releases of %s before rollout %s, and no store has the last one on record, build %s: "+
+				"freeze it, and ship the build that you want with --despite-freeze", svc.Name(), bad.Id, fleet.Short(back.Build))
 		}
 		if svc.keepsEarlierSuccess(i, f, f.origin) {
 			return reject(Conflict, "stage %[1]s ran this very release before rollout %[2]s, and would lose it too: to do that on purpose, "+
@@ -293,6 +297,13 @@ func (s *State) withdrawFault(svc *Service, w withdrawal, f fault) {
 			s.bar(svc, r, &api.Bar{Cause: w.cause, Reason: reason, Stage: w.bad.StageIndex, Inherited: true})
 		}
 		s.bar(svc, w.bad.Release, &api.Bar{Cause: w.cause, Reason: w.reason, Stage: w.bad.StageIndex})
+	} else if !newBuild {
+		for _, r := range slices.Backward(releases) {
+			if !slices.ContainsFunc(svc.successes(), func(stands *api.Release) bool { return stands.Build == r.Build }) {
+				reason := fmt.Sprintf("withdrawn because it came after the settings of rollout %s (%s)", origin.Rollout, w.reason)
+				s.bar(svc, r, &api.Bar{Cause: w.cause, Reason: reason, Stage: w.bad.StageIndex, Inherited: true})
+			}
+		}
 	}
 
 	// A fault that got this far is one that the canaries and the first stage may not see, so a person must say when to go on.

@@ -129,6 +129,21 @@ func (svc *Service) newerBuildInStage(success *api.Rollout) *api.Release {
 	}))
 }
 
+// checkBarsNothingUnseen refuses the rollback of mere settings if it would bar a build that has only just followed them into an earlier stage.
+func (s *State) checkBarsNothingUnseen(svc *Service, bad *api.Rollout, f fault) error {
+	if f.newBuild {
+		return nil
+	}
+	for _, r := range svc.Rollouts[slices.Index(svc.Rollouts, bad)+1:] {
+		recent := r.Ending != nil && !isUndone(r) && s.now() < fleet.Millis(r.Accepted.FleetMs)+mayBeUnseenFor
+		if recent && r.StageIndex == 0 && f.covers(r.Release) && r.Release.Build != bad.Release.Build && !f.olderBuilds[r.Release.Build] {
+			return reject(Conflict, "a rollback now would withdraw and bar build %s too, which rollout %s has just brought: "+
+				"to undo both, run `fleetwave rollback %s --to %s`", fleet.Short(r.Release.Build), r.Id, svc.Name(), f.before.Rollout)
+		}
+	}
+	return nil
+}
+
 // superseded reports whether a release that has succeeded is no longer a good one, or every stage has gone on to other code.
 func (svc *Service) superseded(r *api.Release) bool {
 	last := svc.StableIn(svc.lastStage())

@@ -535,7 +535,8 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 		did = "aborted"
 		reason := "aborted by " + cmd.By + suffix(": ", req.Reason)
 		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, reason)
-		if r.StageIndex == 0 && r.Previous != nil {
+		// The abort of a new build that no host has run says nothing of the settings that it carries.
+		if r.StageIndex == 0 && r.Previous != nil && (len(r.Waves) > 0 || r.Release.Build == r.Previous.Build) {
 			changes := svc.changesIn(r.Release.Sequence-1, r.Release)
 			if !changesOnlySecrets(r) {
 				changes = withoutSecrets(changes)

@@ -43,7 +43,7 @@ func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
 	if svc == nil && !s.hasEveryDurableEntry() {
 		secret.SetAfterLoss, secret.Held = true, !cmd.RollOut
 	} else if svc != nil {
-		secret.Version = max(secret.Version, versionIn(svc.newestRelease().GetRun(), secret.Name).GetVersion()+1) // That one may be lost.
+		secret.Version = max(secret.Version, svc.highestVersion(secret.Name)+1)
 		spec := proto.CloneOf(svc.Spec)
 		if err := fleet.PinSecrets(spec, secrets); err != nil {
 			return reject(Invalid, "%v", err)
@@ -66,12 +66,26 @@ func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
 	return nil
 }
 
+// highestVersion returns the highest version of a secret that the service names. A restore may have lost that version itself.
+func (svc *Service) highestVersion(name string) uint32 {
+	highest := max(versionIn(svc.newestRelease().GetRun(), name).GetVersion(), versionIn(svc.Spec.Run, name).GetVersion())
+	for _, change := range svc.Changes {
+		if change.Secret.GetName() == name {
+			highest = max(highest, change.Secret.Version)
+		}
+	}
+	return highest
+}
+
 func (s *State) deleteSecret(by string, req *api.DeleteSecretRequest) error {
 	named := func(secret *api.Secret) bool { return secret.Service == req.Service && secret.Name == req.Name }
 	if !slices.ContainsFunc(s.data.Secrets, named) {
 		return reject(NotFound, "%s has no secret called %s: see `fleetwave secret list`", req.Service, req.Name)
 	}
 	svc, _ := s.Service(req.Service)
+	if svc != nil && svc.Loss != nil {
+		return reject(Conflict, "the hosts of %s may use secret %s in a release that the controllers have lost: run `fleetwave keep %[1]s` first", req.Service, req.Name)
+	}
 	offered := svc != nil && slices.ContainsFunc(svc.EarlierReleases(), func(r *api.Release) bool { return versionIn(r.Run, req.Name) != nil })
 	if offered || slices.ContainsFunc(s.data.Secrets, func(secret *api.Secret) bool { return named(secret) && svc.usesSecret(secret) }) {
 		return reject(Conflict, "secret %s is used by the settings of %s, or by one of the releases that a rollback could return to", req.Name, req.Service)
@@ -116,7 +130,7 @@ func (svc *Service) liveSettings() []*api.Run {
 	for _, change := range svc.unheldChanges() {
 		runs = append(runs, change.Run)
 	}
-	for _, release := range slices.Concat(svc.Good(), fleet.Releases(svc.Goal)) {
+	for _, release := range slices.Concat(svc.Good(), svc.laterReleases(), fleet.Releases(svc.Goal)) {
 		runs = append(runs, release.Run)
 	}
 	return runs
@@ -126,7 +140,11 @@ func refersTo(id string) func(*api.SecretRef) bool {
 	return func(ref *api.SecretRef) bool { return ref.Id == id }
 }
 
+// usesSecret reports whether hosts may need a version of a secret. From a loss until keep, that may be any.
 func (svc *Service) usesSecret(secret *api.Secret) bool {
+	if svc != nil && svc.Loss != nil {
+		return true
+	}
 	return slices.ContainsFunc(svc.liveSettings(), func(run *api.Run) bool {
 		return slices.ContainsFunc(fleet.SecretRefs(run), refersTo(secret.Id))
 	})

@@ -21,6 +21,9 @@ func (svc *Service) turnedAwayFrom(stage int, release *api.Release) (reasons []s
 	if svc.wentBackBefore(stage, release) {
 		reasons = append(reasons, "an earlier stage has gone back from it")
 	}
+	if svc.correctedDuringSoak(stage, release) {
+		reasons = append(reasons, "a setting or secret that it brings was replaced before it had soaked")
+	}
 	// To thaw with nothing newer on its way is to ask for another try.
 	if r := svc.abortedIn(stage, release); r != nil && (svc.newestRelease().GetSequence() > release.Sequence || svc.DueChanges() != nil) {
 		reasons = append(reasons, fmt.Sprintf("its rollout %s was aborted", r.Id))
@@ -62,6 +65,33 @@ func (svc *Service) wentBackBefore(stage int, release *api.Release) bool {
 				return true
 			}
 			if len(replaced) > 0 && !includes(changedInFile(earlier, later), replaced) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// correctedDuringSoak reports whether mere settings have replaced, in the stage before, a value that a release would bring to this one.
+// That value has then not soaked as a part of the later release. One that changes with a build does not count, since it may do so with each.
+func (svc *Service) correctedDuringSoak(stage int, release *api.Release) bool {
+	waiting, stable := svc.Stages[stage].Waiting, svc.StableIn(stage)
+	w := at(waiting, slices.IndexFunc(waiting, func(w *api.WaitingRelease) bool { return w.Release.Sequence == release.Sequence }))
+	if w == nil || stable == nil || svc.Spec.Stages[stage].SoakMs == 0 || proto.Equal(stable.Run, release.Run) {
+		return false
+	}
+	brought := fleet.ChangedSettings(stable.Run, release.Run)
+	for _, later := range svc.goodIn(stage - 1) {
+		if later.Sequence <= release.Sequence {
+			break
+		}
+		r := svc.Rollout(later.Rollout)
+		if r.GetPrevious().GetBuild() != later.Build || r.Accepted.FleetMs >= svc.SoakEndsMs(stage, w) {
+			continue
+		}
+		differing := fleet.ChangedSettings(release.Run, later.Run)
+		for _, key := range fleet.ChangedSettings(r.Previous.Run, r.Release.Run) {
+			if slices.Contains(brought, key) && slices.Contains(differing, key) {
 				return true
 			}
 		}

@@ -8,9 +8,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/day"
 )
 
-// expectedToFail has the rule that a seed breaks because of an open bug. That of 27 is GE2.
-var expectedToFail = map[uint64]string{27: "secret-waits-for-nothing"}
-
 func TestNoOrdinaryDayBeliesWhatOperatorsWereTold(t *testing.T) {
 	var lock sync.Mutex
 	total := Counts{}
@@ -19,10 +16,6 @@ func TestNoOrdinaryDayBeliesWhatOperatorsWereTold(t *testing.T) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				report := RunDay(day.Draw(seed), nil)
-				if report.Rule != "" && report.Rule == expectedToFail[seed] {
-					t.Log("failed, as expected: ", report.Violations)
-					return
-				}
 				for _, violation := range report.Violations {
 					t.Errorf("%s; replay with `fleetwave-lab explore --days --shrink --seed %d`", violation, seed)
 				}
