@@ -99,6 +99,7 @@ func Run(ctx context.Context, config Config) error {
 	} else if err != nil {
 		log.Warn("the programs of this host's former data folder may still be running", "error", err)
 	}
+	go supervisor.RemoveIdleLinks(servicesDir, "") // A link may lead to a disk that hangs.
 	if err := linkData(os.Getenv(dataLinkEnv), dir); err != nil {
 		log.Warn("a shutdown may not drain this host's programs", "error", err)
 	}
@@ -293,7 +294,14 @@ func hasAgentFiles(dataDir string) bool {
 // StopPrograms drains and stops the programs that an agent has left running in a data folder, and their supervisors, and
 // frees the memory that held their builds. An agent that is started there afterwards starts them again. There is no time limit, since
 // a program that is saving cannot be told from one that hangs.
-func StopPrograms(dataDir string) error { return stopPrograms(context.Background(), dataDir) }
+func StopPrograms(dataDir string) error {
+	dir, _ := dataPath(dataDir)
+	err := stopPrograms(context.Background(), dataDir)
+	if err == nil {
+		supervisor.RemoveIdleLinks(servicesDir, dir)
+	}
+	return err
+}
 
 func stopPrograms(ctx context.Context, dataDir string) error {
 	dir, err := dataPath(dataDir)
@@ -331,6 +339,9 @@ func stopPrograms(ctx context.Context, dataDir string) error {
 	}
 	if err := cmp.Or(group.Wait(), unreadable); err != nil || !used {
 		return err
+	}
+	if err := volume.RecordHomes(dir); err != nil { // A program may have made its first file as it stopped.
+		slog.Warn("cannot record a service's home, and so would not notice if it went missing", "error", err)
 	}
 	return releaseBuildMemory(dir)
 }

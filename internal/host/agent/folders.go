@@ -3,11 +3,13 @@ package agent
 import (
 	"errors"
 	"path/filepath"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/reconcile"
 	"github.com/fleetwave/fleetwave/internal/host/volume"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 func newKeeper(dataDir string, config Config) (*volume.Keeper, error) {
@@ -57,6 +59,18 @@ func (l *loop) adoptFolders(service string, programs []*api.Program) {
 		if data := p.GetRelease().GetRun().GetData(); l.Volumes != nil && data != "" && p.Pid != 0 {
 			go func() { l.warnUnrecorded(l.Volumes.Adopt(service, data)) }()
 		}
+	}
+}
+
+// keepRecords records the folders that an earlier agent has left, and then each home that gets its first file.
+func (l *loop) keepRecords() {
+	l.warnUnrecorded(l.Volumes.AdoptAll())
+	for failed := false; wait.Sleep(l.ctx, time.Second); {
+		err := volume.RecordHomes(l.Volumes.DataDir)
+		if !failed {
+			l.warnUnrecorded(err)
+		}
+		failed = err != nil
 	}
 }
 

@@ -1,13 +1,18 @@
 package agent
 
 import (
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
 func TestAProgramIsStartedAgainIfItsHomeComesIntoUseWhileItStarts(t *testing.T) {
@@ -66,5 +71,21 @@ func TestAProgramIsAdoptedThoughTheDataFolderIsNamedByWayOfALink(t *testing.T) {
 	r.data = own
 	if r.await(api.Fact_KIND_HEALTHY, v1.Id); !r.seen.Alive(program) {
 		t.Error("the program was killed")
+	}
+}
+
+func TestAnAgentsLinksGoWithItsProgramsOrItsFolder(t *testing.T) {
+	r := newRig(t)
+	r.serve("v1")
+	r.stopAgent(syscall.SIGTERM)
+	own, stale := supervisor.RunPath(fmt.Sprintf("host h1 of %x", must(identity.Load(r.dir)).FleetFingerprint())), supervisor.RunPath(r.dir)
+	check(os.Symlink(r.dir+"/gone", stale))
+	check(unix.Lutimes(stale, make([]unix.Timeval, 2)))
+	must(os.Readlink(own))
+	check(StopPrograms(r.data))
+	for _, link := range []string{own, stale} {
+		if target, err := os.Readlink(link); err == nil {
+			t.Errorf("the link to %s is left", target)
+		}
 	}
 }

@@ -111,7 +111,7 @@ func (h Host) Run(ctx context.Context) error {
 	}
 	if h.Volumes != nil {
 		config.FindFolders = l.findFolders
-		go func() { l.warnUnrecorded(h.Volumes.AdoptAll()) }()
+		go l.keepRecords()
 	}
 	l.driver = hostdriver.New(config, memories)
 	h.Metrics.AddRole(l.measure)

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/failover"
@@ -49,6 +51,7 @@ func Withdrawn(ctx context.Context, id *identity.Identity, confirmed []launcher.
 	}
 	var renewing sync.WaitGroup
 	renewing.Go(func() { renewOnceSuperseded(ctx, id) })
+	renewing.Go(func() { askNewRelays(ctx, id, heard) })
 	askRelays(ctx, id, heard)
 	cancel()
 	renewing.Wait() // The agent must not read the credentials while they are being written.
@@ -64,6 +67,18 @@ func renewOnceSuperseded(ctx context.Context, id *identity.Identity) {
 			_ = controllers.RenewNow(ctx, "") // It is tried again.
 			controllers.Close()
 		}
+	}
+}
+
+// askNewRelays is askRelays for those that have joined while the host was off. It calls the controllers only if the known ones are slow to answer.
+func askNewRelays(ctx context.Context, id *identity.Identity, heard func(goal *api.Goal, present bool)) {
+	known, controllers := id.Servers(api.Role_ROLE_RELAY), client.New(id)
+	defer controllers.Close()
+	controllers.Patience = 0
+	for wait.Sleep(ctx, nextRelayAfter) && controllers.RefreshMemberList(ctx) != nil {
+	}
+	if !slices.EqualFunc(known, id.Servers(api.Role_ROLE_RELAY), func(a, b *api.Node) bool { return proto.Equal(a, b) }) {
+		askRelays(ctx, id, heard)
 	}
 }
 

@@ -59,3 +59,29 @@ func TestAHostThatWasOffThroughARotationLearnsWhichAgentsHaveBeenWithdrawn(t *te
 		return slices.Equal(Withdrawn(t.Context(), host, []launcher.Agent{bad, old}), []string{"bad"})
 	})
 }
+
+func (r renewer) GetRoster(context.Context, *api.GetRosterRequest) (*api.Signed, error) {
+	return r.id.SignedMemberList(), nil
+}
+
+func TestAHostWhoseRelaysWereReplacedLearnsWhichAgentsHaveBeenWithdrawn(t *testing.T) {
+	t.Parallel()
+	f := identitytest.NewFleet(t)
+	controller := f.Identity(&api.Node{Name: "c1", Role: api.Role_ROLE_CONTROLLER, Region: "east"})
+	host, saved := f.Identity(&api.Node{Name: "h1", Role: api.Role_ROLE_HOST, Region: "east", Number: 1}), t.TempDir()
+	server, mux := must(wire.Listen("127.0.0.1:0", controller)), http.NewServeMux()
+	defer server.Close()
+	mux.Handle(apiconnect.NewMembershipHandler(renewer{id: controller}))
+	server.HTTP(mux)
+	retired, relay := newFakeRelay(t, f, "retired", "east"), newFakeRelay(t, f, "relay", "east")
+	f.SetServers(identitytest.At(controller, server.Addr().String()), retired.node)
+	check(host.SaveTo(saved))
+	f.SetServers(identitytest.At(controller, server.Addr().String()), relay.node)
+
+	old, bad := agentOf("old", 1), agentOf("bad", 2)
+	goal := f.Sign(&api.Goal{Service: fleet.AgentService, Epoch: 3, Stable: programOf(old).Release, Withdrawn: []string{"bad"}})
+	relay.greetWith(&api.RelayToHost{Goals: []*api.Signed{goal}})
+	supervisortest.Eventually(t, "the bad agent is found withdrawn", func() bool {
+		return slices.Equal(Withdrawn(t.Context(), must(identity.Load(saved)), []launcher.Agent{bad, old}), []string{"bad"})
+	})
+}

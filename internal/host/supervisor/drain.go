@@ -55,7 +55,7 @@ func (s *supervisor) drain(p *program) {
 	if p.process.started.Err() == nil {
 		return // It is still the starter.
 	}
-	s.lookIntoHome(p)
+	s.glanceIntoHome(p)
 	s.mu.Lock()
 	limit, stateful := fleet.Millis(fleet.DrainFor(p.status).Ms), p.isStateful()
 	justAdopted := p.status.AdoptedNs != 0 && s.now() < time.Duration(p.status.AdoptedNs)+p.drainLimit()
@@ -96,12 +96,9 @@ func (s *supervisor) awaitExit(p *program) (limit time.Duration) {
 	for waited := time.Duration(0); ; {
 		unchanged, change := context.WithCancel(p.grace)
 		defer change()
-		if waited > 0 {
-			s.lookIntoHome(p)
-		}
-		var overdue bool
+		var overdue, stated bool
 		s.update(func() {
-			limit = fleet.Millis(fleet.DrainFor(p.status).Ms)
+			limit, stated = fleet.Millis(fleet.DrainFor(p.status).Ms), fleet.DrainFor(p.status).Stated
 			overdue = waited >= limit && !fleet.MayKill(p.status)
 			p.drainChanged, p.status.Overdue = change, overdue
 			p.status.DrainBeganNs = cmp.Or(p.status.DrainBeganNs, int64(s.now()))
@@ -110,6 +107,8 @@ func (s *supervisor) awaitExit(p *program) (limit time.Duration) {
 		switch {
 		case overdue:
 			s.logf(p, "has not exited after %v, and is waited for: it has data, and run.drain is not stated", limit)
+		case waited >= limit && !stated && (s.lookIntoHomeBeforeKill(unchanged, p) || unchanged.Err() != nil):
+			change() // The program turns out to have data, or has got another drain.
 		case waited >= limit:
 			return limit
 		default:

@@ -1,8 +1,9 @@
 package supervisor
 
 import (
-	"cmp"
 	"context"
+	"os"
+	"path/filepath"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,43 +17,108 @@ import (
 
 // A program that has files in its lasting home is stopped like one with run.data. Its first file may be the one that it is saving, so the
 // home is looked into before the signal, and again before a kill.
+//
+// One that has failed its checks may hang, and must be replaced if it stores nothing. So two kinds of file do not count for it: logs that
+// it no longer writes to, and hidden files that have only ever changed while a program was starting, and so had no clients.
 
-// maxHomeWait keeps a disk that hangs from holding up a stop.
-const maxHomeWait = 2 * time.Second
+const (
+	// maxHomeWait keeps a disk that hangs from holding up a start or a signal. A kill does wait for it.
+	maxHomeWait = 2 * time.Second
+	// homeSetUpName is a file in the service's folder. Up to its time, the home's hidden files have changed only during starts.
+	homeSetUpName = "home-set-up"
+)
 
-// usesHome reports whether a program that was started with this spec has files in a home that Fleetwave gave it. One that has failed its
-// checks may hang, and a tool's file must not keep it from being replaced. So only what it has written since it got ready counts then.
-func (s spec) usesHome(order *api.StartProgram, status *api.Program) bool {
+// A home is the one that Fleetwave has given a program. Its path is empty if there is none.
+type home struct{ path, setUpFile string }
+
+func (s spec) home(serviceDir string, order *api.StartProgram) home {
 	if order.GetUsersDir() == "" || !fleet.HasOwnHome(order.GetRelease().GetRun()) {
-		return false
+		return home{}
 	}
-	var since time.Time
-	if fault := status.GetFault(); fault == api.Program_FAULT_UNHEALTHY || fault == api.Program_FAULT_NEVER_READY {
-		since = time.Now().Add(time.Duration(cmp.Or(status.ReadyNs, status.FaultNs)) - clock.Boot())
-	}
-	found := make(chan bool, 1)
-	go func() { found <- volume.HasKeptFilesSince(homeOf(order, s.uid()), since) }()
+	return home{homeOf(order, s.uid()), filepath.Join(serviceDir, homeSetUpName)}
+}
+
+// inUse reports whether a program may have something to save there. It is false if the context ends before the disk has answered.
+func (h home) inUse(ctx context.Context, status *api.Program) bool {
+	return h.path != "" && holdsInTime(ctx, func() bool {
+		if fault := status.GetFault(); fault != api.Program_FAULT_UNHEALTHY && fault != api.Program_FAULT_NEVER_READY {
+			return volume.ShowsAStore(h.path, time.Time{}, time.Time{})
+		}
+		return volume.ShowsAStore(h.path, h.setUpAt(), time.Now().Add(time.Duration(status.FaultNs)-clock.Boot()))
+	})
+}
+
+func (h home) seemsInUse(status *api.Program) bool {
 	ctx, cancel := withRunningTimeout(context.Background(), maxHomeWait)
 	defer cancel()
-	inUse, _ := wait.Receive(ctx, found)
-	return inUse
+	return h.inUse(ctx, status)
+}
+
+func (h home) setUpAt() time.Time {
+	info, err := os.Stat(h.setUpFile)
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
+// watchSetUp is called before a start. The function that it returns is called when the program is ready, or has failed to get ready.
+func (h home) watchSetUp(ctx context.Context) (ended func()) {
+	ctx, cancel := withRunningTimeout(ctx, maxHomeWait)
+	defer cancel()
+	if h.path == "" || !holdsInTime(ctx, func() bool { return !volume.ShowsAStore(h.path, h.setUpAt(), time.Now().Add(maxHomeWait)) }) {
+		return func() {}
+	}
+	return func() {
+		now := time.Now()
+		go func() {
+			if volume.HasKeptFiles(h.path) && os.WriteFile(h.setUpFile+".new", nil, 0o600) == nil && os.Chtimes(h.setUpFile+".new", now, now) == nil {
+				_ = os.Rename(h.setUpFile+".new", h.setUpFile) // Without it the files count, which is the safe side.
+			}
+		}()
+	}
+}
+
+func holdsInTime(ctx context.Context, condition func() bool) bool {
+	answer := make(chan bool, 1)
+	go func() { answer <- condition() }()
+	holds, _ := wait.Receive(ctx, answer)
+	return holds
+}
+
+// glanceIntoHome is lookIntoHome for a caller that kills nothing, or nothing that had begun to save.
+func (s *supervisor) glanceIntoHome(p *program) (hasData bool) {
+	ctx, cancel := withRunningTimeout(context.Background(), maxHomeWait)
+	defer cancel()
+	return s.lookIntoHome(ctx, p)
+}
+
+// lookIntoHomeBeforeKill waits for the disk for as long as the answer matters. A slow disk is just what makes a save take long.
+func (s *supervisor) lookIntoHomeBeforeKill(ctx context.Context, p *program) (hasData bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		p.process.awaitGone(ctx)
+		cancel()
+	}()
+	return s.lookIntoHome(ctx, p)
 }
 
 // lookIntoHome brings a program's status up to date with its home, and reports whether it has data.
-func (s *supervisor) lookIntoHome(p *program) (hasData bool) {
+func (s *supervisor) lookIntoHome(ctx context.Context, p *program) (hasData bool) {
 	s.mu.Lock()
 	status := proto.CloneOf(p.status)
 	s.mu.Unlock()
-	inUse := p.template.usesHome(p.order, status)
+	inUse := !fleet.HasData(status) && p.template.home(s.dir, p.order).inUse(ctx, status)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if inUse && !p.status.HomeInUse {
+	if inUse {
 		p.status.HomeInUse = true
 		s.save()
 	}
 	return fleet.HasData(p.status)
 }
 
-func (r *programRecord) hasData() bool {
-	return fleet.KeepsData(r.run()) || r.Template.usesHome(r.order(), nil)
+func (r *programRecord) hasData(dir string) bool {
+	return fleet.KeepsData(r.run()) || r.Template.home(dir, r.order()).seemsInUse(nil)
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/image"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/health"
 	"github.com/fleetwave/fleetwave/internal/host/proxy"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
@@ -55,6 +55,7 @@ type program struct {
 	member     *proxy.Member    // nil unless it has inherited a socket on its front's address
 	socketName string           // what the socket that it has inherited is called in /proc/PID/fd
 	notifier   *health.Notifier // nil unless it inherits the socket, and this supervisor started it
+	endSetUp   func()           // see watchSetUp; nil unless this supervisor started it
 
 	warnedOfSteering bool // the log says why the kernel cannot steer to it; used only by its own goroutine
 
@@ -106,6 +107,7 @@ func (s *supervisor) run(p *program) {
 		return
 	}
 	s.follow(p, func(ctx context.Context) error {
+		defer p.endSetUp()
 		if err := s.awaitStart(ctx, p); err != nil {
 			return err
 		}
@@ -129,7 +131,7 @@ func (s *supervisor) follow(p *program, awaitReady func(context.Context) error) 
 		s.drain(p)
 	case p.process.exited.Err() != nil:
 		s.fail(p, api.Program_FAULT_CRASHED, p.exitError())
-		if !contain.IsEmpty(p.process.container) && s.lookIntoHome(p) {
+		if !contain.IsEmpty(p.process.container) && s.glanceIntoHome(p) {
 			p.endPatience() // Its other processes may have work to save, but no client puts off their signal.
 			p.hurryClients(shortPatience)
 			s.drain(p)
@@ -202,9 +204,10 @@ func (s *supervisor) launch(p *program) (err error) {
 		return fmt.Errorf("was not started: run.data: %w", err)
 	}
 	s.retimeFiles(p)
+	p.endSetUp = p.template.home(s.dir, p.order).watchSetUp(p.wanted)
 	maps.Copy(env, p.template.filledIn)
 	for _, name := range slices.Sorted(maps.Keys(env)) {
-		p.template.Env = append(p.template.Env, name+"="+expand(env[name], p.template.filledIn))
+		p.template.Env = append(p.template.Env, name+"="+fleet.Expand(env[name], p.template.filledIn))
 	}
 	if err := p.addSecrets(s.dir); err != nil {
 		return fmt.Errorf("was not started: cannot write its secrets: %w", err)
@@ -222,15 +225,6 @@ func (s *supervisor) launch(p *program) (err error) {
 	}
 	s.update(func() { p.status.Pid = int32(p.process.pid) })
 	return nil
-}
-
-var variableReference = regexp.MustCompile(`\$\w+|\$\{\w+\}`)
-
-// expand replaces $NAME and ${NAME} for the given variables. Any other $ is left alone, because it may be meant for a shell.
-func expand(text string, variables map[string]string) string {
-	return variableReference.ReplaceAllStringFunc(text, func(reference string) string {
-		return cmp.Or(variables[strings.Trim(reference, "${}")], reference)
-	})
 }
 
 // fail takes a program out of service, blaming the host if that is where the cause lies.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 )
@@ -48,6 +49,39 @@ func FoldersIn(parent string) (dirs []string) {
 	return dirs
 }
 
+// linkKeptFor is how long a link may lead nowhere. Its agent may have other mounts than this process, and have yet to start a program.
+const linkKeptFor = time.Hour
+
+// RemoveIdleLinks removes the links that agents have put at a RunPath, to find their programs from another data folder. A link is idle if
+// no supervisor is within that subfolder of its target, and the target has just been drained, or is gone.
+func RemoveIdleLinks(subfolder, drained string) {
+	if runDirOf("") == "" {
+		return
+	}
+	parent, busy := filepath.Dir(runDirOf("")), map[string]bool{}
+	entries, _ := os.ReadDir(parent)
+	for _, entry := range entries {
+		if entry.IsDir() {
+			busy[filepath.Dir(readRecord(filepath.Join(parent, entry.Name())).Dir)] = true
+		}
+	}
+	for _, entry := range entries {
+		link := filepath.Join(parent, entry.Name())
+		target, err := os.Readlink(link)
+		if err != nil || busy[filepath.Join(target, subfolder)] {
+			continue
+		}
+		if info, err := entry.Info(); target == drained || err == nil && time.Since(info.ModTime()) > linkKeptFor && isGone(target) {
+			_ = os.Remove(link)
+		}
+	}
+}
+
+func isGone(path string) bool {
+	_, err := os.Lstat(path)
+	return os.IsNotExist(err)
+}
+
 // SpellingInUse returns the path by which running supervisors know the parent of their folders. It may differ by symbolic links, and their
 // records are found only by that one.
 func SpellingInUse(parent string) string {
@@ -68,7 +102,7 @@ func allRecords() (records []*record) {
 	entries, _ := os.ReadDir(parent)
 	for _, entry := range entries {
 		runDir := filepath.Join(parent, entry.Name())
-		if !entry.IsDir() || !isOwnFolder(runDir) { // The links of every agent since the boot lie here too.
+		if !entry.IsDir() || !isOwnFolder(runDir) { // Agents' links lie here too.
 			continue
 		}
 		if r := readRecord(runDir); runDirOf(r.Dir) == runDir {

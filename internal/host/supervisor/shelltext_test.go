@@ -12,3 +12,10 @@ func TestVariablesAreNotFilledIntoAShellsText(t *testing.T) {
 		t.Errorf("the arguments are %q", got)
 	}
 }
+
+func TestAStoredReleaseKeepsAVariableThatIsInSingleQuotes(t *testing.T) {
+	got := spec{filledIn: map[string]string{"DATA": "/data"}}.command([]string{"/bin/sh", "-c", "exec ./app '$DATA'"}).Args
+	if got[2] != "exec ./app '/data'" {
+		t.Errorf("the arguments are %q", got)
+	}
+}

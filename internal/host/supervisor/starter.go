@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path"
 	"runtime"
 	"slices"
 	"strconv"
@@ -84,14 +83,9 @@ var errPermitEnded = hostError{errors.New("was not started: its permit ran out f
 // beforeExec is where tests freeze the starter, or make it die.
 var beforeExec = func(step string) {}
 
-// command fills the variables in, except in a shell's text. The shell has them in its environment, and has rules of its own.
+// command returns the spec with a command, and its variables filled in.
 func (s spec) command(args []string) spec {
-	for i, arg := range args {
-		if isShellText := i == 2 && args[1] == "-c" && slices.Contains([]string{"sh", "bash"}, path.Base(args[0])); !isShellText {
-			arg = expand(arg, s.filledIn)
-		}
-		s.Args = append(s.Args, arg)
-	}
+	s.Args = append(s.Args, fleet.ExpandCommand(args, s.filledIn)...)
 	return s
 }
 

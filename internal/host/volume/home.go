@@ -22,18 +22,33 @@ func HomeIn(usersDir string, id uint32) string {
 	return filepath.Join(usersDir, fmt.Sprint(id, ".home"))
 }
 
+func (k *Keeper) usualHome(id uint32) string {
+	return filepath.Join(k.IdentityDir+homesSuffix, fmt.Sprint(id))
+}
+
+// usualHomesLast is false if the identity folder is a mount point, since a container's own files may be beside it. But if the data folder is
+// among those files too, a home would last no longer in there.
+func (k *Keeper) usualHomesLast() bool {
+	return !isMountPoint(k.IdentityDir) || onOneMount(filepath.Dir(k.IdentityDir), k.DataDir)
+}
+
+func onOneMount(a, b string) bool {
+	first, _ := describe(a)
+	second, _ := describe(b)
+	return first != nil && second != nil && first.MountPoint == second.MountPoint
+}
+
 // findHome returns the home of a service's own user. Most services keep nothing there, so it never fails: if there is no lasting place,
 // the home is in the agent's data folder.
 func (k *Keeper) findHome(id uint32, idle bool) string {
-	defer k.lock("", fmt.Sprint(id))()
-	inData, home := HomeIn(UsersDir(k.DataDir), id), filepath.Join(k.IdentityDir+homesSuffix, fmt.Sprint(id))
+	inData, home := HomeIn(UsersDir(k.DataDir), id), k.usualHome(id)
 	// A link stands for a home that an operator has moved, or that has stayed beside a former identity folder.
 	if elsewhere, _ := filepath.EvalSymlinks(home); !isDir(home) && isDir(elsewhere) {
 		home = elsewhere
 	}
 	switch {
 	case isDir(home):
-	case isMountPoint(k.IdentityDir): // Beside it may be a container's own files, which do not last.
+	case !k.usualHomesLast():
 	case isDir(inData):
 		if idle || k.programsReachHomes() {
 			moveBehindLink(inData, home)
@@ -77,11 +92,9 @@ func (k *Keeper) chooseHome(id uint32, lasting string) (string, error) {
 
 // moveHomesOut moves the homes that have files out of the agent's data folder.
 func (k *Keeper) moveHomesOut() {
-	entries, _ := os.ReadDir(UsersDir(k.DataDir))
-	for _, entry := range entries {
-		var id uint32
-		if _, err := fmt.Sscanf(entry.Name(), "%d.home", &id); err == nil && entry.IsDir() && !IsEmpty(HomeIn(UsersDir(k.DataDir), id)) {
-			k.findHome(id, false)
+	for _, id := range usersWithHomes(UsersDir(k.DataDir)) {
+		if home := HomeIn(UsersDir(k.DataDir), id); isDir(home) && !IsEmpty(home) {
+			_, _, _ = k.keepHome(id, false) // The next start reports what is wrong.
 		}
 	}
 }
@@ -98,11 +111,7 @@ func (k *Keeper) programsReachHomes() bool {
 
 // moveBehindLink moves a folder and leaves a link to it, in one step. Between two disks it does nothing.
 func moveBehindLink(from, to string) {
-	if atomicfile.EnsureDir(filepath.Dir(to), 0o711) != nil {
-		return
-	}
-	source, _ := describe(from)
-	if place, _ := describe(filepath.Dir(to)); source == nil || place == nil || source.MountPoint != place.MountPoint {
+	if atomicfile.EnsureDir(filepath.Dir(to), 0o711) != nil || !onOneMount(from, filepath.Dir(to)) {
 		return
 	}
 	_ = os.Symlink(to, to)

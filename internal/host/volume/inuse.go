@@ -1,44 +1,65 @@
 package volume
 
 import (
+	"errors"
 	"io/fs"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
 // caches are the paths of a home at which tools put what they can make again.
 var caches = []string{".cache", ".npm", ".config/go/telemetry", ".java/fonts", ".wget-hsts", ".rnd"}
 
+// logName matches the names of logs, also of rotated ones.
+var logName = regexp.MustCompile(`(^|[._-])log([.-][-_.0-9]+)?(\.gz)?$|^nohup\.out$`)
+
 // HasKeptFiles reports whether a home has anything that a program could lose. Outside its caches every file counts, except for a pid file and
 // an empty one that is hidden or in a hidden folder: tools leave those as marks and locks.
 // The folder .local/share is meant for data.
-func HasKeptFiles(home string) bool { return HasKeptFilesSince(home, time.Time{}) }
+func HasKeptFiles(home string) bool {
+	found, _ := findKeptFile(home, func(string, time.Time) bool { return true })
+	return found
+}
 
-// HasKeptFilesSince is HasKeptFiles for those that were written after some time.
-func HasKeptFilesSince(home string, since time.Time) (found bool) {
+// ShowsAStore is HasKeptFiles without what programs that store nothing leave too: hidden files that have not changed since setUp, and logs
+// that have not since failed. A home that cannot be read may have anything.
+func ShowsAStore(home string, setUp, failed time.Time) bool {
+	found, err := findKeptFile(home, func(path string, changed time.Time) bool {
+		if logName.MatchString(path[strings.LastIndex(path, "/")+1:]) {
+			return changed.After(failed)
+		}
+		return !isHidden(path) || changed.After(setUp)
+	})
+	return found || err != nil
+}
+
+// findKeptFile reports whether a home has a kept file that counts. The error says that some part of it could not be read.
+func findKeptFile(home string, counts func(path string, changed time.Time) bool) (found bool, unread error) {
 	_ = fs.WalkDir(os.DirFS(home), ".", func(path string, entry fs.DirEntry, err error) error {
+		var info fs.FileInfo
+		if err == nil {
+			info, err = entry.Info()
+		}
 		switch {
+		case errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR):
 		case err != nil:
+			unread = err
 		case entry.IsDir() && slices.Contains(caches, path):
 			return fs.SkipDir
-		case slices.Contains(caches, path) || strings.HasSuffix(path, ".pid"):
-		case entry.Type().IsRegular() && !isMark(path, entry) && !isOlder(entry, since):
+		case slices.Contains(caches, path) || strings.HasSuffix(path, ".pid") || info.Size() == 0 && isHidden(path):
+		case entry.Type().IsRegular() && counts(path, time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())):
 			found = true
 			return fs.SkipAll
 		}
 		return nil
 	})
-	return found
+	return found, unread
 }
 
-func isMark(path string, file fs.DirEntry) bool {
-	info, err := file.Info()
-	return err == nil && info.Size() == 0 && strings.HasPrefix(path, ".") && !strings.HasPrefix(path, ".local/share/")
-}
-
-func isOlder(file fs.DirEntry, than time.Time) bool {
-	info, err := file.Info()
-	return err == nil && info.ModTime().Before(than)
+func isHidden(path string) bool {
+	return strings.HasPrefix(path, ".") && !strings.HasPrefix(path, ".local/share/")
 }

@@ -34,7 +34,19 @@ func (v volume) recordFile() string {
 	if !v.isNamed() {
 		name = fmt.Sprintf("@%.6x", sha256.Sum256([]byte(v.data)))
 	}
-	return filepath.Join(v.IdentityDir, volumesName, v.service, name)
+	if usual := filepath.Join(v.IdentityDir, volumesName, v.service, name); isFile(usual) {
+		return usual
+	}
+	return filepath.Join(v.recordsDir(), volumesName, v.service, name)
+}
+
+// recordsDir is where the records' folders volumes and users are. That is the identity folder, unless the folders themselves have those names there.
+func (k *Keeper) recordsDir() string {
+	apart := filepath.Join(k.IdentityDir, "records")
+	if isDir(apart) || isFile(filepath.Join(k.IdentityDir, "agent.lock")) || k.DataDir == k.IdentityDir || k.VolumesDir == filepath.Join(k.IdentityDir, volumesName) {
+		return apart
+	}
+	return k.IdentityDir
 }
 
 func (v volume) userFile() string {

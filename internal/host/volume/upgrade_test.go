@@ -54,3 +54,21 @@ func TestTheFoldersOfAnEarlierAgentThatRanMeanwhileAreNotPassedOver(t *testing.T
 		do(t, err)
 	}
 }
+
+func TestTheIdentityFolderMayHaveTheAgentsDataOrItsVolumes(t *testing.T) {
+	one, other := t.TempDir(), t.TempDir()
+	for _, k := range []*Keeper{{IdentityDir: one, DataDir: one}, {IdentityDir: other, DataDir: t.TempDir(), VolumesDir: other + "/volumes"}} {
+		place := cmp.Or(k.VolumesDir, k.DataDir+volumesSuffix) + "/db"
+		writeOrders(t, place+"/files")
+		setLink(k.DataDir+"/volumes/db", place)
+		do(t, k.AdoptAll())
+		expectOrders(t, k, "files")
+		do(t, os.RemoveAll(place+"/files"))
+		expectRefusal(t, k, "db", "files", "is missing")
+		if os.Geteuid() == 0 {
+			writeOrders(t, openHome(t, k))
+			do(t, RecordHomes(k.DataDir), os.RemoveAll(openHome(t, k)))
+			expectHomeMissed(t, k)
+		}
+	}
+}

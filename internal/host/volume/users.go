@@ -71,8 +71,11 @@ func (k *Keeper) keepIDs(service string, run *api.Run) uint32 {
 
 // shareClaims gives the identity folder and the data folder each the claims that only the other has.
 func (k *Keeper) shareClaims() {
-	copyClaims(UsersDir(k.IdentityDir), UsersDir(k.DataDir))
-	copyClaims(UsersDir(k.DataDir), UsersDir(k.IdentityDir))
+	copyClaims(UsersDir(k.recordsDir()), UsersDir(k.DataDir))
+	copyClaims(UsersDir(k.DataDir), UsersDir(k.recordsDir()))
+	if isDir(UsersDir(k.DataDir)) {
+		setLink(filepath.Join(UsersDir(k.DataDir), homeRecordsLink), UsersDir(k.recordsDir()))
+	}
 }
 
 func copyClaims(from, to string) {

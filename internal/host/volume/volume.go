@@ -1,11 +1,11 @@
 // Package volume finds the folders that outlive a service's builds on a host: the one of run.data, and the home of the service's user.
 //
-// The invariant: a program gets the run.data folder that its predecessors wrote to, or it is not started. The agent's data folder may
+// The invariant: a program gets the run.data folder and the home that its predecessors wrote to, or it is not started. The agent's data folder may
 // be emptied or replaced, so what identifies these folders and users is recorded beside the host's identity. A folder is made only if
 // there is no record of one. An operator accepts an empty start by removing the record.
 //
-// In the identity folder, volumes/SERVICE has a record for each run.data, and users says which service has which ids. In the data folder,
-// volumes and users have links to the folders and the homes.
+// In the identity folder, volumes/SERVICE has a record for each run.data, and users says which service has which ids, and which homes
+// have files. In the data folder, volumes and users have links to the folders and the homes.
 package volume
 
 import (
@@ -57,10 +57,9 @@ func UsersDir(dataDir string) string {
 func (k *Keeper) Find(service string, run *api.Run, idle bool) (found Folders, err error) {
 	firstID := k.keepIDs(service, run)
 	if firstID != 0 && fleet.HasOwnHome(run) {
-		if found.Home, err = k.chooseHome(firstID, k.findHome(firstID, idle)); err != nil {
+		if found.Home, found.HomeInUse, err = k.keepHome(firstID, idle); err != nil {
 			return Folders{}, err
 		}
-		found.HomeInUse = HasKeptFiles(found.Home)
 	}
 	if run.GetData() == "" {
 		return found, nil
@@ -219,7 +218,7 @@ func (v volume) claim(known, now *record) error {
 
 // checkUnclaimed returns an error if a folder is another service's, or if one of the two lies within the other.
 func (v volume) checkUnclaimed(dir string) error {
-	records := filepath.Join(v.IdentityDir, volumesName)
+	records := filepath.Join(v.recordsDir(), volumesName)
 	files, _ := fs.Glob(os.DirFS(records), "*/[^.]*")
 	for _, file := range files {
 		other, _ := readRecord(filepath.Join(records, file))

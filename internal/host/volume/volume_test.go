@@ -216,7 +216,8 @@ func TestUsersAndHomesOutliveTheAgentsDataFolder(t *testing.T) {
 		t.Errorf("the homes are %s and %s", other, own)
 	}
 	do(t, os.RemoveAll(k.IdentityDir+homesSuffix), os.WriteFile(k.IdentityDir+homesSuffix, nil, 0o600))
-	writeOrders(t, home("db")) // A home that has no lasting place keeps nothing from starting.
+	writeOrders(t, home("web-2023")) // A home that has no lasting place keeps nothing from starting, unless it had files.
+	expectHomeMissed(t, k)
 }
 
 func TestCachesAndEmptyFoldersDoNotPutAHomeInUse(t *testing.T) {

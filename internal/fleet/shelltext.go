@@ -1,0 +1,97 @@
+package fleet
+
+import (
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"mvdan.cc/sh/v3/syntax"
+)
+
+// A shell has $PORT and $DATA in its environment, so hosts leave them to it. Version 0.3.0 filled them into a shell's text too, even where
+// the shell would not, and stored releases rely on that. So hosts still fill those in, and a new file that has one is refused.
+
+var variableReference = regexp.MustCompile(`\$\w+|\$\{\w+\}`)
+
+// Expand replaces $NAME and ${NAME} for the given variables. Any other $ is left alone, because it may be meant for a shell.
+func Expand(text string, variables map[string]string) string {
+	return variableReference.ReplaceAllStringFunc(text, func(reference string) string {
+		if value := variables[strings.Trim(reference, "${}")]; value != "" {
+			return value
+		}
+		return reference
+	})
+}
+
+// ExpandCommand fills the variables into a command, except where a shell will do that.
+func ExpandCommand(args []string, variables map[string]string) (expanded []string) {
+	for i, arg := range args {
+		if i != 2 || !runsShellText(args) {
+			arg = Expand(arg, variables)
+		} else {
+			for _, quoted := range slices.Backward(quotedParts(arg)) {
+				arg = arg[:quoted[0]] + Expand(arg[quoted[0]:quoted[1]], variables) + arg[quoted[1]:]
+			}
+		}
+		expanded = append(expanded, arg)
+	}
+	return expanded
+}
+
+// checkShellText refuses a variable that a host would fill in although the shell's rules make it plain text.
+func checkShellText(key string, args []string, variables map[string]string) error {
+	if !runsShellText(args) {
+		return nil
+	}
+	for _, quoted := range quotedParts(args[2]) {
+		for _, reference := range variableReference.FindAllString(args[2][quoted[0]:quoted[1]], -1) {
+			if _, filledIn := variables[strings.Trim(reference, "${}")]; filledIn {
+				return fmt.Errorf(`%s has %s in single quotes or a quoted here-document: write "%[2]s" for its value, or "\%[2]s" for that text`, key, reference)
+			}
+		}
+	}
+	return nil
+}
+
+func runsShellText(args []string) bool {
+	return len(args) > 2 && args[1] == "-c" && slices.Contains([]string{"sh", "bash"}, path.Base(args[0]))
+}
+
+// quotedParts returns, in order, where a shell expands nothing in its text. It leaves out what is quoted only so that a further shell or
+// envsubst can expand it.
+func quotedParts(text string) (parts [][2]int) {
+	file, err := syntax.NewParser().Parse(strings.NewReader(text), "")
+	if err != nil {
+		return nil
+	}
+	syntax.Walk(file, func(node syntax.Node) bool {
+		switch n := node.(type) {
+		case *syntax.CallExpr:
+			return !expandsItsArguments(n)
+		case *syntax.SglQuoted:
+			parts = append(parts, [2]int{int(n.Pos().Offset()), int(n.End().Offset())})
+		case *syntax.Redirect:
+			if n.Hdoc != nil && (n.Word.Lit() == "" || strings.Contains(n.Word.Lit(), `\`)) {
+				parts = append(parts, [2]int{int(n.Hdoc.Pos().Offset()), min(int(n.Hdoc.End().Offset()), len(text))})
+			}
+		}
+		return true
+	})
+	slices.SortFunc(parts, func(a, b [2]int) int { return a[0] - b[0] })
+	return parts
+}
+
+func expandsItsArguments(call *syntax.CallExpr) bool {
+	var words []string
+	for _, word := range call.Args {
+		words = append(words, word.Lit())
+	}
+	for i, word := range words {
+		if runsShellText(words[i:]) || slices.Contains([]string{"envsubst", "eval", "trap"}, path.Base(word)) {
+			return true
+		}
+	}
+	return false
+}

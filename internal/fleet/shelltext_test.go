@@ -1,0 +1,32 @@
+package fleet
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+func TestAQuotedVariableIsFilledInForAStoredReleaseAndRefusedInANewFile(t *testing.T) {
+	for text, filledIn := range map[string]string{
+		`cd "$DATA"; exec db --dir '$DATA/db' '${DATA}' '$HOME'`: `cd "$DATA"; exec db --dir '/srv/db' '/srv' '$HOME'`,
+		"db <<'END' '$DATA'\ndir $DATA\nEND":                     "db <<'END' '/srv'\ndir /srv\nEND",
+		`python3 -c 'open("$DATA")'`:                             `python3 -c 'open("/srv")'`,
+		"db <<END\ndir '$DATA'\nEND":                             "",
+		`db "'$DATA'" "\$DATA" '$DATABASE'`:                      "",
+		`envsubst '$DATA' <in; exec nice sh -c 'db $DATA'`:       "",
+		`db '$DATA`: "",
+	} {
+		s := &api.Service{Name: "db", Run: &api.Run{Command: []string{"/bin/sh", "-c", text}, Data: "db", Replace: api.Run_REPLACE_STOP_FIRST}}
+		FillDefaults(s)
+		if err := CheckInput(s); (err != nil) != (filledIn != "") || err != nil && !strings.Contains(err.Error(), `"\$DATA"`) {
+			t.Errorf("%s: %v", text, err)
+		}
+		if filledIn == "" {
+			filledIn = text
+		}
+		if got := ExpandCommand(s.Run.Command, map[string]string{"DATA": "/srv"})[2]; got != filledIn {
+			t.Errorf("%s became %s", text, got)
+		}
+	}
+}

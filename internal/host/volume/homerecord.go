@@ -1,0 +1,95 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// A home that has files is recorded beside the identity, as a run.data folder is, and no program starts without it. One without files has
+// no record, so it can go missing and block nothing. Nothing announces a home's first file, so RecordHomes is called again and again.
+
+// homeRecordsLink leads from the data folder's users to the identity folder's. A drain knows only the former.
+const homeRecordsLink = ".records"
+
+// RecordHomes records the homes that have got their first files.
+func RecordHomes(dataDir string) (err error) {
+	users := UsersDir(dataDir)
+	records, noLink := os.Readlink(filepath.Join(users, homeRecordsLink))
+	if users == "" || noLink != nil || !isDir(records) {
+		return nil
+	}
+	for _, id := range usersWithHomes(users) {
+		if file := HomeIn(records, id); !isFile(file) {
+			if home, _ := filepath.EvalSymlinks(HomeIn(users, id)); home != "" && HasKeptFiles(home) {
+				err = errors.Join(err, recordHome(home, file))
+			}
+		}
+	}
+	return err
+}
+
+func usersWithHomes(usersDir string) (ids []uint32) {
+	entries, _ := os.ReadDir(usersDir)
+	for _, entry := range entries {
+		var id uint32
+		if _, err := fmt.Sscanf(entry.Name(), "%d.home", &id); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func recordHome(home, file string) error {
+	now, err := describe(home)
+	if known, _ := readRecord(file); err != nil || known != nil && *known == *now {
+		return err
+	}
+	return now.write(file)
+}
+
+// keepHome returns the home that a service's programs have written to, and whether it has files, or says why none must start.
+func (k *Keeper) keepHome(id uint32, idle bool) (home string, inUse bool, err error) {
+	defer k.lock("", fmt.Sprint(id))()
+	file := HomeIn(UsersDir(k.recordsDir()), id)
+	known, unreadable := readRecord(file)
+	if home, err = k.chooseHome(id, k.findHome(id, idle)); err != nil {
+		return "", false, err
+	}
+	if known != nil && !isSameFile(known.Path, home) && HasKeptFiles(known.Path) {
+		// Its disk is back, or it is in a former data folder.
+		if HasKeptFiles(home) && !isLink(k.usualHome(id)) {
+			return "", false, errTwoFolders(known.Path, home)
+		} else if !HasKeptFiles(home) {
+			home = known.Path
+		}
+	}
+	if HasKeptFiles(home) {
+		_ = recordHome(home, file) // To refuse the start would not make the files any safer.
+		return home, true, nil
+	}
+	if known == nil {
+		if unreadable != nil && isFile(file) {
+			return "", false, unreadable
+		}
+		return home, false, nil
+	}
+	if now, _ := describe(known.Path); !known.isSameFolder(now) || ShowsAStore(known.Path, time.Time{}, time.Time{}) {
+		return "", false, fmt.Errorf("the files of its home are missing: put them back in %s or, to start without them, run `rm %s` on the host", known.Path, file)
+	}
+	_ = os.Remove(file) // The folder is the same, and its files have been deleted.
+	return home, false, nil
+}
+
+func isSameFile(a, b string) bool {
+	first, _ := os.Stat(a)
+	second, _ := os.Stat(b)
+	return os.SameFile(first, second)
+}
+
+func isLink(path string) bool {
+	_, err := os.Readlink(path)
+	return err == nil
+}

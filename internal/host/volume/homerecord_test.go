@@ -1,0 +1,97 @@
+package volume
+
+import (
+	"os"
+	"regexp"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+func openHome(t *testing.T, k *Keeper) string {
+	t.Helper()
+	found, err := k.Find("db", &api.Run{}, true)
+	do(t, err)
+	return found.Home
+}
+
+// expectHomeMissed returns the file that the refusal says to remove.
+func expectHomeMissed(t *testing.T, k *Keeper) string {
+	t.Helper()
+	found, err := k.Find("db", &api.Run{}, true)
+	if err == nil {
+		t.Fatalf("a program may start in %s, without its files", found.Home)
+	}
+	return regexp.MustCompile("`rm ([^`]+)").FindStringSubmatch(err.Error())[1]
+}
+
+// mountDisks gives each folder a disk of its own. The thread ends with the test, and takes the mounts with it.
+func mountDisks(t *testing.T, dirs ...string) {
+	needRoot(t)
+	runtime.LockOSThread()
+	do(t, unix.Unshare(unix.CLONE_NEWNS), unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
+	for _, dir := range dirs {
+		do(t, unix.Mount("tmpfs", dir, "tmpfs", 0, ""))
+		t.Cleanup(func() { _ = unix.Unmount(dir, 0) })
+	}
+}
+
+func TestAHomeOutlivesTheDataFolderIfTheIdentityIsAMountPoint(t *testing.T) {
+	k := newKeeper(t)
+	mountDisks(t, k.IdentityDir)
+	writeOrders(t, openHome(t, k))
+	if empty(t, k.DataDir); !isFile(openHome(t, k) + "/orders") {
+		t.Error("the next program has lost it")
+	}
+}
+
+func TestAHomeOutlivesAnEmptiedIdentityThatIsAMountPoint(t *testing.T) {
+	for _, disks := range []int{1, 2} {
+		k := newKeeper(t)
+		mountDisks(t, []string{k.IdentityDir, k.DataDir}[:disks]...)
+		writeOrders(t, openHome(t, k))
+		if mountDisks(t, k.IdentityDir); !isFile(openHome(t, k) + "/orders") {
+			t.Error("the next program has lost it")
+		}
+	}
+}
+
+func TestAHomeThatWentWithTheDataFolderIsMissedOnlyIfItHadFiles(t *testing.T) {
+	k := newKeeper(t)
+	mountDisks(t, k.IdentityDir, k.DataDir)
+	writeOrders(t, openHome(t, k)+"/.cache")
+	do(t, RecordHomes(k.DataDir), os.RemoveAll(UsersDir(k.DataDir)))
+	home := writeOrders(t, openHome(t, k))
+	do(t, RecordHomes(k.DataDir), os.RemoveAll(UsersDir(k.DataDir)))
+	expectHomeMissed(t, k)
+	writeOrders(t, home) // from a backup
+	openHome(t, k)
+	do(t, os.RemoveAll(UsersDir(k.DataDir)))
+	do(t, os.Remove(expectHomeMissed(t, k)))
+	openHome(t, k)
+}
+
+func TestAHomeThatCouldNotLeaveTheDataFolderIsFoundOrMissed(t *testing.T) {
+	k := newKeeper(t)
+	mountDisks(t, k.DataDir)
+	id, err := ClaimIDs(UsersDir(k.DataDir), "db")
+	old := writeOrders(t, HomeIn(UsersDir(k.DataDir), id))
+	do(t, err, k.AdoptAll())
+	if k.DataDir = t.TempDir(); !isFile(openHome(t, k) + "/orders") {
+		t.Error("the next program has lost it")
+	}
+	do(t, os.RemoveAll(old))
+	expectHomeMissed(t, k)
+}
+
+func TestAProgramMayDeleteTheFilesOfItsHome(t *testing.T) {
+	needRoot(t)
+	k := newKeeper(t)
+	home := writeOrders(t, openHome(t, k))
+	do(t, RecordHomes(k.DataDir), os.Remove(home+"/orders"))
+	do(t, os.Remove(openHome(t, k)))
+	openHome(t, k)
+}

@@ -1,0 +1,21 @@
+"""A release of 0.3.0 has '$DATA' in single quotes, which that version filled in. After the upgrade its program starts on another, empty folder.
+Right: it keeps its files. The control has double quotes. Needs RELEASED."""
+import os, sys
+
+os.environ['PREVIOUS'] = os.environ.get('RELEASED') or os.environ.get('PREVIOUS', '')  # Only that name is passed into the namespaces.
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), '../hosts'))
+from lib import *
+
+
+def scenario():
+    old_fleet()
+    folder = '"$DATA/redis"' if CONTROL else "'$DATA/redis'"
+    line = f'cd; mkdir -p {folder}; exec redis-server --port $PORT --bind 127.0.0.1 --dir {folder} --appendonly yes --appendfsync always'
+    old_apply(f'name: db\nrun: {{command: {json.dumps(line)}, listen: ":6379", data: db, replace: stop-first}}\n' + QUICK)
+    ship('db', '1', cli=PREVIOUS)
+    need(ask('SET order-17 paid') == '+OK', 'Redis took no write')
+    upgrade_servers(), shut_down_host(), start('h1')
+    return serves_without_the_write() or ask('GET order-17') != 'paid'
+
+
+main(scenario)
