@@ -7,10 +7,6 @@ A second reader (a model) read 4f4378ec to 9a75fb93, and ran nothing. The other 
 | state/adoption.go, loss.go | A release is approved, backed up, and aborted. After a restore, `keep --thaw` sends it into that stage again on the old approval. That is a cost of CO90's fix. |
 | state/loss.go | `keep --thaw` ends the freeze that it has just made for a paused, overdue rollout (CO72). |
 | state/settings.go | A secret that was held, and then failed alone, goes out with every later build. If it is really bad, sound builds fail. That is a cost of OR80's fix. |
-| supervisor/home.go | An unhealthy store with files in its home is killed if it writes nothing within 30 s of its signal. That is a cost of HO88's fix. |
-| supervisor/starter.go | After an agent's upgrade, `'$DATA'` in a stored release's shell text is no longer expanded. Only the changelog warns. |
 | rollout/trials.go | Two sick canaries can convict a sound commit. |
 | state/forge.go | Changing or removing `source.forge` abandons proposals, as in CN54. |
 | relay | It keeps its route through a follower after the network has healed. |
-
-CO47's Go test went when its fix was undone, so only the tester's script shows it.

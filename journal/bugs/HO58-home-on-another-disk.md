@@ -11,3 +11,5 @@
 **Cost.** That start waits for the copy.
 
 **Test.** `TestAHomeLeavesADataFolderOnAnotherDisk` in internal/host/volume.
+
+**Later** a home that must stay came to be [recorded, and missed](CO47-emptying-data-deleted-the-home.md). `TestAHomeThatCouldNotLeaveTheDataFolderIsFoundOrMissed` shows that.

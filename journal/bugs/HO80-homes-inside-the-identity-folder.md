@@ -10,4 +10,4 @@
 
 **Cost.** That form of CO47 is open again.
 
-**Test.** The tester's script.
+**Test.** `TestAHomeOutlivesAnEmptiedIdentityThatIsAMountPoint` in internal/host/volume.
