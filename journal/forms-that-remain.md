@@ -4,11 +4,6 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 
 | Bug | What remains |
 |---|---|
-| M10, HO72 | A home's very first write is lost if the old program makes it after the switch. |
-| HO71 | An unknown tool's file with contents makes switches pause. |
-| HO73, HO88 | A store that fails its checks, and has yet to write to its home, is killed after its drain. A hung program that keeps a log there is waited for. |
-| HO74 | Under `stop-first` a request has four minutes at most, and 15 s behind another front than `http`. |
-| HO84 | With a drain of over two minutes and a client that stays, an older supervisor is killed with its requests. |
 | OP20 | An installed agent of 0.3.0 starts a program on empty folders once. |
 | K1 | systemd still forces a reboot after 30 minutes. |
 | K9 | A dropped tip that was never live returns if every builder sees it for 30 s. |
@@ -19,7 +14,6 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | CN71 | A rollout that has begun goes on while its commit is in doubt. |
 | CO86 | A live commit that is both rebased and reworded can be held. |
 | CO24 | Controllers still trust their own clocks. |
-| CO25 | A host does not wait for slow controllers before it counts as cut off. |
 | K33 | Keys that an old identity folder lists can still order a restore. |
 | X120 | With round trips of over 10 s there is no leader. The fix was tested only in virtual time. |
 | CO102 | Stores of 0.3.0 do not stop such a restore. |
@@ -46,6 +40,7 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 ## Fixes whose tests are thin
 
 - FL7, OP21 and OP22 have no Go test of their own. The changes to forges ran only against stand-ins. SE27's asking of every host is untested.
+- FL7, CN128 and OP21 have no Go test of their own. The changes to forges ran only against stand-ins. SE27's asking of every host is untested.
 - Many new tests were never run without their fix: those of `volume`, of build scripts, and most of those for input. For them the evidence is the tester's script, which showed the bug before and does not now.
 - Only the cost of uploading before the order was timed.
 - A second reader (a model) found that `lab/play/rollback.go` accepted more refusals than the product's rule gives, and that `explore` allows an unheld file to go out before a held one, as SE44 requires. The first now counts the two minutes to the order, and the second allows that only on the stable build.

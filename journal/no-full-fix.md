@@ -32,14 +32,21 @@ Dropping the stores as witnesses would remove F4, F9 and N1 together. But no bar
 | [W13](bugs/W13-no-restart-while-the-agent-hangs.md) | While the agent is silent, the build was rolled back. | It was not. | Do not start. | A supervisor could ask for permits itself, and would then be a second agent that can hang. |
 | [H16](bugs/H16-reboot-with-build-memory.md) | The host will be slow after its reboot. | It will not. | Verify first. | For every build there is a speed at which 30 s are too few. |
 
-These have scripts in [knownbugs/finds](../knownbugs/finds), and not folders.
+Most of these also have a script in [knownbugs/finds](../knownbugs/finds).
 
 | Bug | One history | The other | Safe side | Could it know more? |
 |---|---|---|---|---|
 | K24, M1 | The bad build holds a lock that the earlier one needs. | It has migrated the database, and the earlier one starts nowhere. | Keep it serving, and name the order that stops it. | Only from a host without the bad build, and after a success there is none. |
 | K25, M2 | It holds a lock. | It has migrated a database that the witness does not use. | Believe the witness for one host. | A witness of the same region [is preferred](bugs/K25-a-start-in-another-region-misled.md). It shows nothing of a database for each rack, and a small service has none. |
 | K26, M9 | The program is saving. | It hangs. | Wait, and name the order that kills it. That now works in a frozen service too ([HO18](bugs/HO18-a-dismissed-host-ignored-a-stated-drain.md)). | One that saves over a stalled network uses no CPU and no disk either. |
-| M12 | The build was withdrawn while the host was off. | It was not. | Start it, as the brief demands of a host that is cut off. | No message reaches it, by the premise. |
+| M10, HO72 | The old program will save to its empty home when it is stopped. | It keeps nothing, and its switch must not pause. | Neither: it switches. | Only by stopping it first, which is the pause. Afterwards both programs have confirmed writes. |
+| HO73 | A program with an empty home will save after a silent drain. | It keeps nothing, and hangs. | Neither: it is killed, and that is reported. | Its file can say so, with `run.data` or `drain`. |
+| HO88 | The file in a silent program's home is a store's dump. | It is a report, and the program hangs. | Wait. | Logs and tools' settings [are told apart](bugs/HO89-an-unhealthy-store-was-killed.md). |
+| HO71 | A hidden file that a start has made is an empty database. | It has a tool's settings. | Stop the old program first. | Only by its first write, which may come during the switch. |
+| HO74, HO84, M17 | The request will end in ten minutes. | It is a watch that never ends, and a rollback is due. | Cut it after four minutes. | Upgrades and event streams are told apart. Another answer says nothing of its length. |
+| K28, M40 | A third outage failed a sound `stop-first` build. | The build fails here after minutes, and every try is a pause. | Stay on the fallback, and say so. | Other hosts' health says nothing of this one's data. Any number of tries has this pair. |
+| K47 | The first build will succeed. | It will be rolled back, or never get a rollout. | Run it only while a run or a wave covers it. | Not by looking. A new kind of assignment could let canaries keep it, and has not been tried. |
+| M12, CO25 | The build was withdrawn while the host was off. | It was not. | Start it, as the brief demands of a host that is cut off. | No message reaches it, by the premise. |
 
 ## Slow or dead
 

@@ -10,4 +10,4 @@
 
 **Cost.** Such a drain can take two minutes longer.
 
-**Test.** The tester's script. There is no Go test, since it needs the earlier binary.
+**Test.** `TestADrainAsksAnOlderSupervisorToHandOverBeforeItKillsThat` in internal/host/supervisor.

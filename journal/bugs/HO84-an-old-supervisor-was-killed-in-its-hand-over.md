@@ -10,4 +10,4 @@
 
 **Cost.** With a longer drain and a client that stays, the requests of that moment still break.
 
-**Test.** That of HO83.
+**Test.** `TestAnOlderSupervisorHasAWholeDrainBeforeItIsKilled` in internal/host/supervisor.

@@ -10,4 +10,4 @@
 
 **Cost.** That form of HO74 stays.
 
-**Test.** The tester's script. A Go test would take four minutes.
+**Test.** `TestAnEndlessAnswerLeavesAStopFirstRollbackHalfOfItsTime` in internal/host/supervisor, in virtual time.

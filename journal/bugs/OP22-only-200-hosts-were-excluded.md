@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-The tester's script. It has no Go test.
+`TestAScriptGetsEveryHostUnlessItGivesALimit` in internal/operator/cli.

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 func (r *rig) makeWayBy(permitEnds time.Duration, id uint64) {
@@ -42,6 +44,18 @@ func TestClientsWaitLongerForAStopFirstReplacementThanAfterACrash(t *testing.T) 
 		_ = conn.SetDeadline(time.Now().Add(supervisortest.Patience))
 		if response, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || response.StatusCode != http.StatusOK {
 			r.Fatalf("the client that waited got %v, %v", response, err)
+		}
+	})
+}
+
+func TestAnEndlessAnswerLeavesAStopFirstRollbackHalfOfItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newProgram(&api.StartProgram{Release: &api.Release{Run: &api.Run{Front: api.Run_FRONT_HTTP, DrainMs: time.Hour.Milliseconds()}}}, 0)
+		defer p.endGrace(nil)
+		began := time.Now()
+		p.hurryClients(p.patienceInAPause())
+		if wait.Sleep(p.requestTime, time.Hour); time.Since(began) < 3*time.Minute || time.Since(began) > 5*time.Minute {
+			t.Errorf("requests were waited for during %v", time.Since(began))
 		}
 	})
 }

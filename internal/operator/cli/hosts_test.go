@@ -25,3 +25,19 @@ func TestTheAgentsVersionNeverCrowdsOutWhatAHostRuns(t *testing.T) {
 		t.Errorf("the host's error is cut:\n%s", got)
 	}
 }
+
+func TestAScriptGetsEveryHostUnlessItGivesALimit(t *testing.T) {
+	for _, c := range []struct {
+		json  bool
+		flags []string
+		limit string
+	}{{true, nil, "0"}, {true, []string{"--limit=200"}, "200"}, {false, nil, "200"}} {
+		hosts := (&app{json: c.json}).hostsCommand()
+		if err := hosts.ParseFlags(c.flags); err != nil {
+			t.Fatal(err)
+		}
+		if hosts.PreRun(hosts, nil); hosts.Flag("limit").Value.String() != c.limit {
+			t.Errorf("%+v: the limit is %s", c, hosts.Flag("limit").Value)
+		}
+	}
+}

@@ -169,17 +169,26 @@ func (v *View) mount(source *os.File, path string, writable bool) error {
 	}
 	place, err := v.find(path)
 	if err == nil && place.isMount {
-		// Nothing can be mounted over a file that has been deleted.
+		// Nothing can be mounted over a file that has been deleted. Since Linux 6.5 something can be beneath it, and then there is no gap.
+		isBeneath := moveMount(tree, place, moveMountBeneath) == nil
 		err = unix.Unmount(fmt.Sprint(place.Fd()), unix.MNT_DETACH)
-		if place.Close(); err == nil {
-			place, err = v.find(path)
+		if place.Close(); err != nil || isBeneath {
+			return err
 		}
+		place, err = v.find(path)
 	}
 	if err != nil {
 		return err
 	}
 	defer place.Close()
-	return unix.MoveMount(tree, "", int(place.Fd()), "", unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH)
+	return moveMount(tree, place, 0)
+}
+
+// moveMountBeneath is MOVE_MOUNT_BENEATH, which package unix lacks.
+const moveMountBeneath = 0x200
+
+func moveMount(tree int, to *place, flags int) error {
+	return unix.MoveMount(tree, "", int(to.Fd()), "", unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH|flags)
 }
 
 // onSpareThread runs a function that changes its thread's namespace. The thread ends afterwards.
