@@ -1,5 +1,15 @@
 """Redis as the witness of P10 for programs' data, through a seeded mix of switches, crashes and disk faults."""
-import contextlib, itertools, json, os, random, re, shutil, signal, socket, time
+import contextlib
+import itertools
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import socket
+import threading
+import time
 
 import scenarios
 from fleet import PATIENCE, Fleet
@@ -42,8 +52,8 @@ class Witness:
         if number <= least:
             self.f.fact("D73", False, f"{self.service} on {self.host} counted to {number} after it had confirmed {least}")
         if program != self.program:
-            self.program, self.saved, self.programs = program, number - 1, self.programs + 1
-            self.saved = min(self.saved, self.confirmed)  # An answer may have been lost, of a write that is not saved yet.
+            self.program, self.programs = program, self.programs + 1
+            self.saved = min(number - 1, self.confirmed)  # An answer may have been lost, of a write that is not saved yet.
         self.confirmed, self.writes = number, self.writes + 1
 
 
@@ -83,7 +93,8 @@ def drain(f: Fleet, host: str) -> None:
 
 
 def kill_the_agent(f: Fleet, host: str) -> None:
-    f.kill(host), f.start(host)
+    f.kill(host)
+    f.start(host)
 
 
 def kill_the_supervisors(f: Fleet, host: str) -> None:
@@ -100,14 +111,17 @@ def cut_the_power(f: Fleet, host: str) -> None:
 
 
 def empty_the_data_folder(f: Fleet, host: str) -> None:
-    drain(f, host), f.fault("empty --data", host)
+    drain(f, host)
+    f.fault("empty --data", host)
     sh(f"find {f.data(host)}/ -mindepth 1 -maxdepth 1 ! -name kept -exec rm -rf {{}} +")
     f.start(host)
 
 
 def boot_without_the_volumes(f: Fleet, host: str) -> None:
-    drain(f, host), f.fault("missing volumes", host)
-    os.rename(kept := f"{f.data(host)}/kept", f"{kept}.away"), os.mkdir(kept)
+    drain(f, host)
+    f.fault("missing volumes", host)
+    os.rename(kept := f"{f.data(host)}/kept", f"{kept}.away")
+    os.mkdir(kept)
     f.start(host)
     f.fact("D73", until(lambda: "is missing" in (f.report_of(host, "plain").get("trouble") or ""), PATIENCE), f"{host} does not say that a folder is missing")
     os.rename(f"{kept}.away", kept)
@@ -119,8 +133,9 @@ FAULTS = [*CRASHES, kill_the_agent, kill_the_supervisors, empty_the_data_folder,
 
 @scenario(70, threads=350, controllers=1, relays=1, hosts=2, disks="h")
 def real_stores(f: Fleet) -> None:
-    """Each fault strikes once during a switch, or five times with --full. It needs runc and Redis."""
+    """Each fault strikes twice during a switch, or ten times with --full. It needs runc and Redis."""
     assert shutil.which("runc") and shutil.which("redis-server"), "runc or redis-server is not installed"
+    assert scenarios.OPTIONS
     r, numbers = random.Random(scenarios.OPTIONS.seed[0]), itertools.count()
     files = {"/usr/bin/redis-server", "/bin/sh", *re.findall(r"/\S+(?= \()", sh("ldd /usr/bin/redis-server /bin/sh"))}
     sh(f"tar -C / -chf images/redis.tar {' '.join(path[1:] for path in sorted(files))}")
@@ -142,15 +157,15 @@ def real_stores(f: Fleet) -> None:
     for service in KINDS:
         apply(f, service)
     settle([ship(f, service, next(numbers)) for service in KINDS], "the first ship")
-    rounds = r.sample(FAULTS * (5 if scenarios.OPTIONS.full else 1), len(FAULTS) * (5 if scenarios.OPTIONS.full else 1))
-    for fault in rounds:
+    faults = FAULTS * (10 if scenarios.OPTIONS.full else 2)
+    for fault in r.sample(faults, len(faults)):
         host, services, delay, clients_stay = r.choice(f.hosts), r.sample(list(KINDS), 3), r.uniform(0, 1), r.uniform(0, 2)
         with contextlib.ExitStack() as idle:
             for w in r.sample(witnesses, len(witnesses) // 2):
                 with contextlib.suppress(OSError):
                     idle.enter_context(socket.create_connection(w.address, timeout=3))
             rollouts = [ship(f, service, next(numbers)) for service in services]
-            background(lambda clients=idle.pop_all(), stay=clients_stay: (time.sleep(stay), clients.close()))  # noqa: B008
+            threading.Timer(clients_stay, idle.pop_all().close).start()
         time.sleep(delay)
         for w in witnesses:
             w.crashed = w.host == host and fault in CRASHES

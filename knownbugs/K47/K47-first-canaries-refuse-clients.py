@@ -1,13 +1,13 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3 -B
 """A new service's canaries serve its first build, and then refuse clients while the other hosts bake it. Right: a host that has served goes on serving."""
-import os, sys
+import os
+import sys
 
-sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), '../finds'))
-from rig import PYTHON, apply, get, main, merge, need, repository, start_fleet, until, web
+from rig import PYTHON, apply, get, main, merge, need, repository, start_fleet, until, web  # type: ignore[import-not-found]
 
 
-def scenario():
+def scenario() -> bool:
     hosts, origin = start_fleet(), repository()
     web('src/site'), merge('First light')
     apply(f'name: web\nrun: {{command: {PYTHON} app.py, listen: ":8080"}}\nsource: {{repository: {origin}, build: cp -r site out, output: out}}\n'
