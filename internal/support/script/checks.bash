@@ -26,9 +26,9 @@ fleetwave_unanswered() {
 	exit 1
 }
 
-# Takes the statuses of a pipeline and of its last command, and its line.
+# Takes the statuses of a pipeline and of its reader, its line, and the statuses of any writers that must not fail.
 fleetwave_answer() {
-	[[ $1 == 0 || $2 != 0 || $- != *e* ]] || fleetwave_unanswered "$3"
+	[[ $1 == 0 || ($2 != 0 && $4 != *[1-9]*) || $- != *e* ]] || fleetwave_unanswered "$3"
 	return "$2"
 }
 
@@ -70,6 +70,7 @@ fleetwave_expanded() {
 	local status=$? mark=$fleetwave_marks.$BASHPID.$1
 	[[ -e $mark ]] || return "$status"
 	command -p rm -f "$mark"
+	[[ $4 == false || $status == 0 ]] || return "$status" # What follows its || deals with it.
 	[[ $3 == false || $- != *e* ]] || fleetwave_unanswered "$2"
 	echo "fleetwave: a substitution on line $2 has failed" >&2
 	return $((status ? status : 1))
@@ -78,11 +79,11 @@ fleetwave_expanded() {
 # The background jobs that the script has neither waited for nor killed. For each process id, the shell that started it.
 fleetwave_jobs=()
 
-# No other shell can wait for the job of a subshell, so that leaves a file.
+# A job has a file until it has been waited for or killed, since its shell may end without doing either.
 fleetwave_started() {
 	fleetwave_jobs[$!]=$BASHPID
-	[[ $BASHPID == "$$" || $- != *e* || $fleetwave_kills_unseen == true ]] ||
-		echo 'a subshell or a pipeline has left a job behind: put `wait` inside it' >|"$fleetwave_marks.$!.job"
+	[[ $- != *e* || $fleetwave_kills_unseen == true ]] ||
+		echo 'a job has been left behind: `wait` for it in the shell that started it, or `kill` it' >|"$fleetwave_marks.$!.job"
 }
 
 # Fails if any argument is not one of those jobs.
@@ -150,18 +151,13 @@ fleetwave_ends_soon() {
 	done
 }
 
-# Fails if a job has ended. Otherwise it leaves a file, which a trap removes by killing the job or waiting for it.
-fleetwave_leave() {
-	builtin kill -0 "$1" 2>/dev/null || return
-	"$fleetwave_kills_unseen" || echo 'the script has left a job running: `wait` for it, or `kill` it' >|"$fleetwave_marks.$1.job"
-}
-
 # Ends the script. A job that is still running is left alone only if a trap may kill it, or something unseen may have tried to.
 fleetwave_end() {
 	local job status=$?
 	for job in "${!fleetwave_jobs[@]}"; do
-		[[ $- != *e* ]] || { [[ $fleetwave_kills_at_exit$fleetwave_kills_unseen == *true* ]] && fleetwave_leave "$job"; } ||
-			{ fleetwave_ends_soon "$job" && fleetwave_wait "$job"; } || status=$?
+		[[ $- == *e* && $fleetwave_kills_at_exit$fleetwave_kills_unseen == *true* ]] && builtin kill -0 "$job" 2>/dev/null && continue
+		fleetwave_forget "$job"
+		[[ $- != *e* ]] || { fleetwave_ends_soon "$job" && fleetwave_wait "$job"; } || status=$?
 	done
 	return "$status"
 }

@@ -54,7 +54,8 @@ func Args(text string, purpose Purpose) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("is not a bash script: line %w", err)
 	}
-	c := checker{text: text, searches: map[*syntax.Stmt]bool{}, asked: askedFunctions(file), kills: kills.MatchString(strings.ReplaceAll(text, "kill -0", ""))}
+	c := checker{text: text, functions: functionsOf(file), searches: map[*syntax.Stmt]bool{}, kills: kills.MatchString(strings.ReplaceAll(text, "kill -0", ""))}
+	c.asked = askedFunctions(file, c.functions)
 	c.list(file.Stmts, place{leave: "exit", last: purpose == Verify || len(file.Stmts) == 1})
 	if stmt := abandonsJob(file); stmt != nil && !c.kills {
 		c.refuse(stmt, "no other shell can wait for the jobs of a subshell or a pipeline, so put `wait` inside it")
@@ -91,8 +92,10 @@ type place struct {
 	asked bool
 	// handled means that it stands directly before a || which is part of no condition.
 	handled bool
-	// asserted means that what follows that || gives up.
-	asserted bool
+	// asserted means that what follows that || gives up, and noted that it sets a variable, perhaps to give up later.
+	asserted, noted bool
+	// failsOnYes and failsOnNo mean that the script gives up if the condition has that answer.
+	failsOnYes, failsOnNo bool
 	// last means that its status becomes that of the condition, function or shell.
 	last bool
 	// tries names the variable for the status of the latest try, inside a loop with a line like `fetch && break`.
@@ -127,6 +130,7 @@ type insertion struct {
 
 // A checker collects the checks that a script needs. Those at one offset stay in the order in which they were added.
 type checker struct {
+	functions
 	text       string
 	insertions []insertion
 	// asked has the names of the functions that an `if` or a `!` may call.
@@ -216,16 +220,30 @@ func (c *checker) job(stmt *syntax.Stmt, p place) {
 
 // statement sees that a statement's status is a failure if anything in it has failed.
 func (c *checker) statement(stmt *syntax.Stmt, p place) {
-	if stmt.Negated && (!p.tested || p.handled) {
-		p = p.question()
+	if stmt.Negated {
+		failsOnYes := p.failsOnNo || p.asserted || !p.tested && !p.asked && !(p.last && p.leave == "return")
+		if !p.tested || p.handled {
+			p = p.question()
+		}
+		p.failsOnYes = failsOnYes
+	}
+	if c.hasJobs && endsWell(stmt) {
+		c.insert(afterNegation(stmt), ` { [[ $BASHPID != "$$" ]] || { :; fleetwave_end || exit; }; `)
+		defer c.insert(end(stmt), "; }")
 	}
 	if c.searches[stmt] {
 		c.insert(afterNegation(stmt), " { ")
 		defer c.insert(end(stmt), " || fleetwave_searched; }")
 	}
 	if reader := p.answerIn(pipeline(stmt)); reader > 0 {
+		writers := "" // whose failure would pass the check
+		for i, member := range pipeline(stmt)[:reader] {
+			if p.failsOnYes && !isProbe(stmt) && !isGrep(member) {
+				writers += fmt.Sprintf("${PIPESTATUS[%d]}", i)
+			}
+		}
 		c.insert(afterNegation(stmt), " { ")
-		defer c.insert(end(stmt), fmt.Sprintf(`; fleetwave_answer $? "${PIPESTATUS[%d]}" %d; }`, reader, stmt.Pos().Line()))
+		defer c.insert(end(stmt), fmt.Sprintf(`; fleetwave_answer $? "${PIPESTATUS[%d]}" %d "%s"; }`, reader, stmt.Pos().Line(), writers))
 	}
 	found := substitutions(stmt)
 	if slices.ContainsFunc(found, func(s substitution) bool {
@@ -237,7 +255,7 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 		c.refuse(stmt, "bash does not wait for >(...), so follow it with `wait $!`, or use a pipe")
 	}
 	isPredicate := isTest(stmt) && !p.asserted && (p.tested || p.last && p.asked)
-	isAnswer := isPredicate && p.asked || !isTest(stmt) && p.last && (p.asked || p.tested && !p.ignored && answers(stmt))
+	isAnswer := isPredicate && (p.asked || p.noted) || !isTest(stmt) && p.last && (p.asked || p.tested && !p.ignored && answers(stmt))
 	mustAnswer := isAnswer && slices.ContainsFunc(found, func(s substitution) bool { return !s.isProbe() })
 	if len(found) == 0 || isPredicate && !mustAnswer || len(found) == 1 && isAssignment(stmt) {
 		for _, s := range found {
@@ -267,7 +285,7 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 		c.insert(s.end, fmt.Sprintf("%s || fleetwave_mark %d %t%s", afterWriter, number, countsUnread, after))
 	}
 	c.command(stmt, p)
-	c.insert(end(stmt), fmt.Sprintf(`; fleetwave_expanded %d %d %t "$_"; }`, number, stmt.Pos().Line(), mustAnswer))
+	c.insert(end(stmt), fmt.Sprintf(`; fleetwave_expanded %d %d %t %t "$_"; }`, number, stmt.Pos().Line(), mustAnswer, isPredicate && p.noted))
 }
 
 func (c *checker) command(stmt *syntax.Stmt, p place) {
@@ -292,7 +310,9 @@ func (c *checker) command(stmt *syntax.Stmt, p place) {
 		c.list(cmd.Do, repeated)
 	case *syntax.IfClause:
 		for ; cmd != nil; cmd = cmd.Else {
-			c.list(cmd.Cond, p.question())
+			question := p.question()
+			question.failsOnYes, question.failsOnNo = c.givesUp(cmd.Then...), cmd.Else != nil && len(cmd.Else.Cond) == 0 && c.givesUp(cmd.Else.Then...)
+			c.list(cmd.Cond, question)
 			c.list(cmd.Then, p)
 		}
 	case *syntax.CaseClause:
@@ -320,14 +340,16 @@ func (c *checker) pair(cmd *syntax.BinaryCmd, p place) {
 	case cmd.Op == syntax.OrStmt || onlyTests(cmd.X):
 		left = p.condition()
 		if cmd.Op == syntax.OrStmt && !p.tested {
-			left.handled, left.asserted, left.asked = true, givesUp(cmd.Y), false
-		} else if cmd.Op == syntax.AndStmt && givesUp(cmd.Y) && !calls(cmd.Y, "return") {
-			left.asked = true
+			left.handled, left.asserted, left.asked = true, c.givesUp(cmd.Y), false
+			left.noted = isAssignment(lastOf(cmd.Y))
+		} else if cmd.Op == syntax.AndStmt && c.givesUp(cmd.Y) && !calls(cmd.Y, "return") {
+			left.asked, left.failsOnYes = true, true
 		}
 		left.ignored = p.ignored || cmd.Op == syntax.OrStmt && calls(cmd.Y, "true", ":")
 	default:
 		left.lax, left.last, left.asserted = true, true, false
-		left.asked = p.asked || p.tested && (endsInPipe(cmd.X) || givesUp(cmd.Y))
+		left.asked = p.asked || p.tested && (endsInPipe(cmd.X) || c.givesUp(cmd.Y))
+		left.failsOnYes = c.givesUp(cmd.Y)
 	}
 	c.statement(cmd.X, left)
 	c.statement(cmd.Y, right)

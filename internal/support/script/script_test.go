@@ -188,7 +188,8 @@ func TestAFailureDoesNotPassForAnAnswer(t *testing.T) {
 		`test -z "$(false)" || exit 1`:                                                      fails,
 		"false & kill -0 $! || true; wait":                                                  fails,
 		"if ! false | cat; then echo other; fi":                                             "other end",
-		"if false | grep -q x; then exit 1; fi":                                             "end",
+		"if false | grep -q x; then exit 1; fi":                                             fails,
+		"if false | grep -q x; then echo yes; fi":                                           "end",
 		"f() { false || return; true; }; if f; then exit 1; fi":                             "end",
 		"c=false; f() { $c; true; }; while ! f; do c=true; done":                            "end",
 		"sleep 60 & echo $! | (read -r job; kill -9 $job); wait":                            "end",
@@ -355,6 +356,42 @@ func TestATrapExcusesOnlyTheJobsThatItKills(t *testing.T) {
 			"{ while [ -e /proc/$$ ]; do sleep 0.1; done; false; } & tests=$!\necho end"
 		if got := run(t, text, Build); got != want {
 			t.Errorf("with the trap %s it gave %q, want %q", trap, got, want)
+		}
+	}
+}
+
+func TestAFailureDoesNotChooseTheBranchThatPassesACheck(t *testing.T) {
+	for text, want := range map[string]string{
+		"if crash | grep FAILED; then exit 1; fi":                          fails,
+		"if crash | grep FAILED; then echo no; die; fi":                    fails,
+		"if ! crash | grep FAILED; then :; else exit 1; fi":                fails,
+		"! crash | grep -q FAILED":                                         fails,
+		"! crash | grep -q FAILED || die":                                  fails,
+		"crash | grep -q FAILED && die || true":                            fails,
+		"if echo a | grep b | grep c; then exit 1; fi":                     "end",
+		"if ls /nowhere | grep x; then exit 1; fi":                         "end",
+		"if ! crash | grep -q 1.2; then echo install; fi":                  "install end",
+		"for i in 1; do if crash | grep -q up; then break; fi; done":       "end",
+		`[ -z "$(crash)" ] || die why`:                                     fails,
+		`[ -n "$(crash)" ] && die why`:                                     fails,
+		`[ -z "$(crash)" ] || bad=1`:                                       fails,
+		`[ -n "$(crash)" ] || echo install`:                                "install end",
+		`[ -z "$(command -v no-such)" ] || echo has`:                       "end",
+		`for i in 1; do [ -z "$(crash)" ] || break; done`:                  "end",
+		`if [ -n "$(ls / | xargs false)" ]; then exit 1; fi`:               fails,
+		`if [ -n "$(find / -maxdepth 0 -exec false {} +)" ]; then die; fi`: fails,
+		"false & true & wait $!; exit 0":                                   fails,
+		"false & true & wait $!; exec true":                                fails,
+		"true & true & wait $!; exit 0":                                    "",
+		"false & true & wait $!; exit $?":                                  fails,
+		"true & true & wait; exit 0":                                       "",
+		"sleep 9 >&- & trap 'kill $!' EXIT; exit 0":                        "",
+		"for c in false true; do $c && { echo got; break; }; done":         "got end",
+		"for c in false false; do $c && { echo got; break; }; done":        fails,
+		"for c in false true; do $c && continue; echo $c; done":            "false end",
+	} {
+		if got := run(t, "crash() { return 139; }; die() { exit 1; }\n"+text+"\necho end", Build); got != want {
+			t.Errorf("%q gave %q, want %q", text, got, want)
 		}
 	}
 }

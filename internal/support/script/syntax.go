@@ -95,7 +95,17 @@ func shortIf(stmt *syntax.Stmt) *syntax.BinaryCmd {
 // isTry reports whether a statement is like `fetch && break`, with one of some commands at its end.
 func isTry(stmt *syntax.Stmt, jumps ...string) bool {
 	and := binary(stmt, syntax.AndStmt)
-	return and != nil && calls(and.Y, jumps...) && shortIf(stmt) == nil
+	return and != nil && calls(lastOf(and.Y), jumps...) && shortIf(stmt) == nil
+}
+
+// lastOf returns the last of some statements, looking inside braces.
+func lastOf(stmts ...*syntax.Stmt) *syntax.Stmt {
+	if len(stmts) == 0 {
+		return new(syntax.Stmt)
+	} else if block, ok := stmts[len(stmts)-1].Cmd.(*syntax.Block); ok {
+		return lastOf(block.Stmts...)
+	}
+	return stmts[len(stmts)-1]
 }
 
 // retries reports whether a statement is a loop with such a line.
@@ -119,8 +129,8 @@ func needsNoCheck(stmt *syntax.Stmt) bool {
 	case *syntax.Block, *syntax.ForClause, *syntax.WhileClause, *syntax.IfClause, *syntax.CaseClause, *syntax.FuncDecl:
 		return len(stmt.Redirs) == 0
 	case *syntax.BinaryCmd:
-		// After `try && return`, the rest of the function is what deals with a failure.
-		return cmd.Op == syntax.OrStmt && needsNoCheck(cmd.Y) || cmd.Op == syntax.AndStmt && calls(cmd.Y, "return")
+		// After `try && return` or `&& continue`, the rest of the function or loop is what deals with a failure.
+		return cmd.Op == syntax.OrStmt && needsNoCheck(cmd.Y) || cmd.Op == syntax.AndStmt && calls(lastOf(cmd.Y), "return", "continue")
 	}
 	return len(stmt.Redirs) == 0 && (isAssignment(stmt) || calls(stmt, "echo", "true", ":", "exit", "return", "break", "continue"))
 }
@@ -156,19 +166,15 @@ func substitutions(stmt *syntax.Stmt) (found []substitution) {
 
 // askedFunctions returns the words in the conditions of `if`, after `!` and before `&& exit 1`, and in the functions that those name. The condition
 // of a loop does not count, since a loop takes a failure as a reason to try again.
-func askedFunctions(file *syntax.File) map[string]bool {
+func askedFunctions(file *syntax.File, bodies functions) map[string]bool {
 	var pending []*syntax.Stmt
-	bodies, loops, asked := map[string][]*syntax.Stmt{}, map[*syntax.Stmt]bool{}, map[string]bool{}
+	loops, asked := map[*syntax.Stmt]bool{}, map[string]bool{}
 	syntax.Walk(file, func(node syntax.Node) bool {
 		switch node := node.(type) {
-		case *syntax.FuncDecl:
-			if node.Name != nil {
-				bodies[node.Name.Value] = append(bodies[node.Name.Value], node.Body)
-			}
 		case *syntax.IfClause:
 			pending = append(pending, node.Cond...)
 		case *syntax.BinaryCmd:
-			if node.Op == syntax.AndStmt && givesUp(node.Y) && !calls(node.Y, "return") {
+			if node.Op == syntax.AndStmt && bodies.givesUp(node.Y) && !calls(node.Y, "return") {
 				pending = append(pending, node.X)
 			}
 		case *syntax.WhileClause:
@@ -193,15 +199,39 @@ func askedFunctions(file *syntax.File) map[string]bool {
 	return asked
 }
 
-// givesUp reports whether a statement ends the script or its function with a failure.
-func givesUp(stmt *syntax.Stmt) bool {
-	switch cmd := stmt.Cmd.(type) {
-	case *syntax.Block:
-		return len(cmd.Stmts) > 0 && givesUp(cmd.Stmts[len(cmd.Stmts)-1])
-	case *syntax.CallExpr:
-		return calls(stmt, "exit", "return", "false") && cmd.Args[len(cmd.Args)-1].Lit() != "0"
+// functions has the bodies of a script's functions, by name.
+type functions map[string][]*syntax.Stmt
+
+func functionsOf(file *syntax.File) functions {
+	bodies := functions{}
+	syntax.Walk(file, func(node syntax.Node) bool {
+		if function, ok := node.(*syntax.FuncDecl); ok && function.Name != nil {
+			bodies[function.Name.Value] = append(bodies[function.Name.Value], function.Body)
+		}
+		return true
+	})
+	return bodies
+}
+
+// givesUp reports whether some statements end the script or their function with a failure.
+func (f functions) givesUp(stmts ...*syntax.Stmt) bool {
+	failsBy := func(stmt *syntax.Stmt, names ...string) bool {
+		call, _ := stmt.Cmd.(*syntax.CallExpr)
+		return calls(stmt, names...) && call.Args[len(call.Args)-1].Lit() != "0"
 	}
-	return false
+	last := lastOf(stmts...)
+	for name, bodies := range f {
+		if calls(last, name) {
+			return failsBy(lastOf(bodies...), "exit")
+		}
+	}
+	return failsBy(last, "exit", "return", "false")
+}
+
+// endsWell reports whether a statement is `exit 0`, or replaces the shell.
+func endsWell(stmt *syntax.Stmt) bool {
+	call, _ := stmt.Cmd.(*syntax.CallExpr)
+	return calls(stmt, "exit", "exec") && len(call.Args) > 1 && (calls(stmt, "exec") || call.Args[1].Lit() == "0")
 }
 
 func endsInPipe(stmt *syntax.Stmt) bool {
@@ -300,17 +330,23 @@ func (s substitution) mayFail() bool {
 	return len(s.stmts) == 1 && or != nil && calls(or.Y, "true", ":")
 }
 
-// isProbe reports whether a substitution asks for something that may well not be there: it begins with a command that looks things up,
-// or with one whose errors it discards.
+// isProbe reports whether a substitution asks for something that may well not be there.
 func (s substitution) isProbe() bool {
 	steps := slices.DeleteFunc(s.steps(), func(step *syntax.Stmt) bool { return calls(step, "cd") })
-	if len(steps) != 1 {
-		return false
+	return len(steps) == 1 && isProbe(steps[0])
+}
+
+var execOption = regexp.MustCompile(`^-exec(dir)?$`)
+
+// isProbe reports whether a pipeline only filters what a command has looked up. One whose errors it discards counts as such.
+func isProbe(stmt *syntax.Stmt) bool {
+	first, rest := pipeline(stmt)[0], pipeline(stmt)[1:]
+	runsMore := func(member *syntax.Stmt) bool {
+		return !isGrep(member) && !calls(member, "wc", "head", "tail", "cut", "tr", "sort", "uniq", "sed", "awk", "jq", "cat")
 	}
-	first := pipeline(steps[0])[0]
 	discardsErrors := func(r *syntax.Redirect) bool { return r.N != nil && r.N.Value == "2" && r.Word.Lit() == "/dev/null" }
-	return slices.ContainsFunc(first.Redirs, discardsErrors) ||
-		calls(first, "command", "which", "type", "ls", "cat", "find", "stat", "readlink", "pgrep", "pidof", "printenv", "getent", "id", "git", "diff", "cmp", "expr", "pwd")
+	looksUp := calls(first, "command", "which", "type", "ls", "cat", "find", "stat", "readlink", "pgrep", "pidof", "printenv", "getent", "id", "git", "diff", "cmp", "expr", "pwd")
+	return !slices.ContainsFunc(rest, runsMore) && (slices.ContainsFunc(first.Redirs, discardsErrors) || looksUp && !mentions(first, execOption))
 }
 
 // listsJobs reports whether a statement begins with `jobs`, which would find none in a further subshell.
