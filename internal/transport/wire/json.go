@@ -1,8 +1,10 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"connectrpc.com/connect"
@@ -32,9 +34,11 @@ func (strictJSON) Unmarshal(text []byte, message any) error {
 	}
 	switch request := message.(type) {
 	case *api.ApplyServiceRequest:
-		return fillBake(text, request.GetService().GetPolicy())
+		return cmp.Or(refuseIn(text, isNull), fillBake(text, request.GetService().GetPolicy()))
+	case *api.SetAccessRequest:
+		return refuseIn(text, widensGrant)
 	case *api.RollbackRequest, *api.ApproveRequest, *api.CreateTokenRequest, *api.SetLimitsRequest: // These do more for each field that is left out.
-		return checkNothingEmpty(text)
+		return refuseIn(text, isEmpty)
 	}
 	return nil
 }
@@ -51,27 +55,44 @@ func fillBake(text []byte, policy *api.Policy) error {
 	return err
 }
 
-// checkNothingEmpty refuses a field that was given as empty text, an empty list, null or a life of zero, which protobuf takes for one that was left out.
-func checkNothingEmpty(text []byte) error {
-	var fields map[string]any
-	if err := json.Unmarshal(text, &fields); err != nil {
-		return err
-	}
-	return checkFields(fields)
+func isNull(_ string, value any) bool { return value == nil }
+
+// isEmpty is true of empty text, an empty list, null and a life of zero.
+func isEmpty(name string, value any) bool {
+	list, isList := value.([]any)
+	number, notNumber := strconv.ParseFloat(fmt.Sprint(value), 64) // A 64-bit number may be in quotes.
+	noLife := (name == "ttlMs" || name == "ttl_ms") && notNumber == nil && number == 0
+	return (value == "" || value == nil || isList && len(list) == 0 || noLife) && name != "reason"
 }
 
-func checkFields(fields map[string]any) error {
-	for name, value := range fields {
-		list, isList := value.([]any)
-		number, notNumber := strconv.ParseFloat(fmt.Sprint(value), 64) // A 64-bit number may be in quotes.
-		noLife := (name == "ttlMs" || name == "ttl_ms") && notNumber == nil && number == 0
-		if (value == "" || value == nil || isList && len(list) == 0 || noLife) && name != "reason" {
-			return fmt.Errorf("%s is empty: give it a value, or leave it out", name)
+func widensGrant(name string, value any) bool {
+	claims, isObject := value.(map[string]any)
+	return slices.Contains([]string{"services", "users", "groups", "claims"}, name) && (isEmpty(name, value) || isObject && len(claims) == 0)
+}
+
+// refuseIn refuses some values, at any depth, that protobuf would take for a field that was left out.
+func refuseIn(text []byte, refused func(name string, value any) bool) error {
+	var walk func(value any) error
+	walk = func(value any) error {
+		items, _ := value.([]any)
+		for _, item := range items {
+			if err := walk(item); err != nil {
+				return err
+			}
 		}
-		inner, _ := value.(map[string]any)
-		if err := checkFields(inner); err != nil {
-			return fmt.Errorf("%s.%w", name, err)
+		fields, _ := value.(map[string]any)
+		for name, field := range fields {
+			if refused(name, field) {
+				return fmt.Errorf("%s is empty: give it a value, or leave it out", name)
+			} else if err := walk(field); err != nil {
+				return fmt.Errorf("%s.%w", name, err)
+			}
 		}
+		return nil
 	}
-	return nil
+	var request any
+	if err := json.Unmarshal(text, &request); err != nil {
+		return err
+	}
+	return walk(request)
 }
