@@ -186,6 +186,9 @@ func (u *upgrader) begin(ctx context.Context) {
 			p.fail(api.Program_FAULT_HOST, f.Why)
 		case f.Unproved && !u.listenForLeader(ctx):
 			p.fail(api.Program_FAULT_HOST, f.Why+", but nor did the agent before it")
+		case wasOnTrial && f.WasKilled() && u.record.Tries <= 1: // A host that is short of memory may kill any process.
+			p.fail(api.Program_FAULT_HOST, f.Why)
+			p.Ran = true
 		case wasOnTrial:
 			p.fail(api.Program_FAULT_NEVER_READY, f.Why) // After this fault a host does not try again.
 		default:

@@ -179,3 +179,13 @@ func TestATrialIsPutOffIfTheAgentBeforeGetsNoPermitEither(t *testing.T) {
 		t.Error("the agent before would count the trial as failed")
 	}
 }
+
+func TestAnAgentThatIsKilledOnItsFirstTrialGetsAnother(t *testing.T) {
+	for tries, want := range map[int]api.Program_Fault{1: api.Program_FAULT_HOST, 2: api.Program_FAULT_NEVER_READY} {
+		tried := agentOf("new", 2)
+		launch := launcher.Launch{Failures: []launcher.Failure{{Agent: tried, Why: "was ended by the signal killed"}}}
+		if got := beginUpgrader(t, launcher.Record{OnTrial: &tried, Tried: "new", Tries: tries}, launch, true).programs[0].Fault; got != want {
+			t.Errorf("on try %d the fault is %v, and not %v", tries, got, want)
+		}
+	}
+}

@@ -32,14 +32,19 @@ func isWithdrawn(r *api.Release, goal *api.Goal) bool {
 }
 
 // Withdrawn asks the relays which of a host's confirmed agents the fleet has withdrawn, as it may have while the host was off. It returns
-// the SHA-256 of each. It waits for a permit, which shows that the goal is the present one. Without that it goes only by the lists of withdrawn builds.
+// the SHA-256 of each. It waits for a permit, which shows that the goal is the present one. Without that it goes only by the lists of withdrawn builds,
+// and by whether the service has been deleted.
 func Withdrawn(ctx context.Context, id *identity.Identity, confirmed []launcher.Agent) (sums []string) {
 	ctx, cancel := context.WithTimeout(ctx, askAtBootFor)
 	defer cancel()
 	var mu sync.Mutex
+	var newest *api.Goal
 	heard := func(goal *api.Goal, present bool) {
 		mu.Lock()
 		defer mu.Unlock()
+		if goal.Epoch > newest.GetEpoch() {
+			newest = goal
+		}
 		for _, a := range confirmed {
 			if r := programOf(a).Release; present && isWithdrawn(r, goal) || slices.Contains(goal.Withdrawn, r.Build) {
 				sums = append(sums, a.SHA256)
@@ -55,6 +60,11 @@ func Withdrawn(ctx context.Context, id *identity.Identity, confirmed []launcher.
 	askRelays(ctx, id, heard)
 	cancel()
 	renewing.Wait() // The agent must not read the credentials while they are being written.
+	for _, a := range confirmed {
+		if newest.GetDeleted() {
+			sums = append(sums, a.SHA256)
+		}
+	}
 	slices.Sort(sums)
 	return slices.Compact(sums)
 }
@@ -124,11 +134,13 @@ func askForAgentGoal(ctx context.Context, id *identity.Identity, relay *api.Node
 		}
 		for _, signed := range m.Goals {
 			next := new(api.Goal)
-			if id.Open(signed, next) != nil || next.Service != fleet.AgentService || next.Dismissal {
+			if id.Open(signed, next) != nil || next.Service != fleet.AgentService {
+				continue
+			}
+			if heard(next, false); next.Dismissal {
 				continue
 			}
 			goal = next
-			heard(goal, false)
 			assigned := fleet.Assign(goal, id.Node())
 			stable, _ := fleet.Good(goal, assigned)
 			scope = fleet.Scope{Group: assigned.Group, Release: stable.GetId()}

@@ -85,3 +85,15 @@ func TestAHostWhoseRelaysWereReplacedLearnsWhichAgentsHaveBeenWithdrawn(t *testi
 		return slices.Equal(Withdrawn(t.Context(), must(identity.Load(saved)), []launcher.Agent{bad, old}), []string{"bad"})
 	})
 }
+
+func TestAHostThatBootsLearnsThatTheAgentsServiceHasBeenDeleted(t *testing.T) {
+	t.Parallel()
+	f := identitytest.NewFleet(t)
+	relay := newFakeRelay(t, f, "relay", "east")
+	f.SetServers(relay.node)
+	relay.greetWith(&api.RelayToHost{Goals: []*api.Signed{f.Sign(fleet.Dismissal(&api.Goal{Service: fleet.AgentService, Epoch: 3, Deleted: true}))}})
+	id := f.Identity(&api.Node{Name: "h1", Role: api.Role_ROLE_HOST, Region: "east", Number: 1})
+	supervisortest.Eventually(t, "the agent is found withdrawn", func() bool {
+		return slices.Equal(Withdrawn(t.Context(), id, []launcher.Agent{agentOf("bad", 2)}), []string{"bad"})
+	})
+}

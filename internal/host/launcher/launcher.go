@@ -1,6 +1,6 @@
 // Package launcher is the way back from a bad upgrade of the agent. It is the part of the installed binary that runs a rolled-out
 // agent as its child, and starts the one before if that exits, stops making progress or gets no permit. It is not upgraded by a
-// rollout, so it decides as little as it can: it writes nothing, and asks the fleet only one question, when it starts.
+// rollout, so it decides as little as it can: it writes nothing, and asks the fleet only one question, before it starts an agent without a permit.
 //
 // While the installed agent is the one to run there is no launcher. That agent becomes one by executing itself again.
 package launcher
@@ -63,9 +63,7 @@ func Enter(ctx context.Context, c Config) (*Client, error) {
 	l := &launcher{Config: c}
 	var first Handover
 	if l.ready = takeEnv(handoverEnv, &first); !l.ready {
-		if c.Withdrawn != nil && l.fallback().SHA256 != "" {
-			l.avoid = c.Withdrawn(c.Folder.Read().Confirmed)
-		}
+		l.avoidWithdrawn()
 		if first.To = l.fallback(); first.To.SHA256 == "" {
 			client.Agent = first.To
 			return client, nil
@@ -107,6 +105,13 @@ func (l *launcher) fallback() Agent {
 	return Agent{Version: l.Version}
 }
 
+// avoidWithdrawn asks the fleet, since the record is only as new as the last goal that an agent here has heard.
+func (l *launcher) avoidWithdrawn() {
+	if l.Withdrawn != nil && l.fallback().SHA256 != "" {
+		l.avoid = append(l.avoid, l.Withdrawn(l.Folder.Read().Confirmed)...)
+	}
+}
+
 func (l *launcher) run(ctx context.Context, next Handover) error {
 	runtime.GOMAXPROCS(1)
 	runtime.LockOSThread() // A child is killed when the thread that started it ends.
@@ -137,6 +142,12 @@ func (l *launcher) run(ctx context.Context, next Handover) error {
 			l.failures, l.avoid = nil, nil
 		} else if !c.failure.NotStarted || next.PermitEnds == 0 {
 			l.avoid = append(l.avoid, next.To.SHA256)
+		}
+		if !c.failure.Unproved { // Then the next agent must find out at once whether there is an outage.
+			if l.ready {
+				l.progress()
+			}
+			l.avoidWithdrawn()
 		}
 		next, l.failures = Handover{To: l.fallback()}, append(l.failures, c.failure)
 	}
@@ -257,7 +268,7 @@ func (c *child) end() string {
 		_, err = syscall.Wait4(c.pid, &status, 0, nil)
 	}
 	if status.Signaled() {
-		return "was ended by the signal " + status.Signal().String()
+		return endedBySignal + status.Signal().String()
 	}
 	return fmt.Sprintf("exited with status %d", status.ExitStatus())
 }

@@ -18,12 +18,13 @@ const stops = "kill -TERM $PPID; exec sleep 60"
 // A rig runs a launcher whose agents are shell scripts. Each first notes what it was told.
 type rig struct {
 	*testing.T
-	folder Folder
-	log    string
+	folder    Folder
+	log       string
+	withdrawn func([]Agent) []string
 }
 
 func newRig(t *testing.T) rig {
-	return rig{t, FolderIn(t.TempDir()), filepath.Join(t.TempDir(), "log")}
+	return rig{t, FolderIn(t.TempDir()), filepath.Join(t.TempDir(), "log"), nil}
 }
 
 func (r rig) agent(version, script string) Agent {
@@ -46,6 +47,7 @@ func (r rig) expect(first Handover, versions, why string) {
 	r.Helper()
 	l := &launcher{Config: Config{
 		Folder: r.folder, Version: "1.0.0", Log: slog.New(slog.DiscardHandler), Progress: func() func() { return func() {} },
+		Withdrawn: r.withdrawn,
 	}}
 	r.must(l.run(r.Context(), first))
 	log, err := os.ReadFile(r.log)
@@ -156,4 +158,12 @@ func TestAnAgentThatWasWithdrawnWhileTheHostWasOffIsPassedOver(t *testing.T) {
 	if err != nil || client == nil {
 		t.Errorf("got %+v and %v, but want this process to be the agent", client, err)
 	}
+}
+
+func TestAnAgentThatWasWithdrawnMeanwhileIsNotStartedAfterAFailure(t *testing.T) {
+	r := newRig(t)
+	broken, withdrawn := r.agent("4.0.0", "exit 1"), r.agent("3.0.0", stops)
+	r.must(r.folder.Write(Record{Confirmed: []Agent{broken, withdrawn, r.agent("2.0.0", stops)}}))
+	r.withdrawn = func([]Agent) []string { return []string{withdrawn.SHA256} }
+	r.expect(Handover{To: broken}, "4.0.0 2.0.0", "status 1")
 }

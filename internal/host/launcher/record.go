@@ -65,6 +65,11 @@ type Failure struct {
 	Unproved   bool `json:"unproved,omitempty"`
 }
 
+const endedBySignal = "was ended by the signal "
+
+// WasKilled reports whether something other than the launcher has killed the agent.
+func (f Failure) WasKilled() bool { return f.Why == endedBySignal+os.Kill.String() }
+
 // A Launch is what an agent is told when it starts.
 type Launch struct {
 	Agent     Agent     `json:"agent"`

@@ -46,11 +46,14 @@ func (r *Relay) dismissalOf(service string) *dismissal {
 // its certificate's old labels leave out is told to renew that instead.
 func (r *Relay) needsDismissal(h *Host, p *part) bool {
 	d := p.service.dismissal.goal
-	if p.member || p.reported == nil || d == nil {
+	if p.member || p.reported == nil && !p.service.isTheAgents() || d == nil {
 		return false
 	}
-	return max(p.reported.Epoch, p.sentEpoch) < d.Epoch && !fleet.Member(d, h.node) && !fleet.Member(d, r.listed(h))
+	return max(p.reported.GetEpoch(), p.sentEpoch) < d.Epoch && !fleet.Member(d, h.node) && !fleet.Member(d, r.listed(h))
 }
 
 // needsOrders reports whether the host must be sent a goal or a dismissal.
 func (r *Relay) needsOrders(h *Host, p *part) bool { return h.needsGoal(p) || r.needsDismissal(h, p) }
+
+// isTheAgents is true of the one service whose dismissal every connection is sent. A launcher needs it, and reports nothing.
+func (s *service) isTheAgents() bool { return s.goal.GetService() == fleet.AgentService }

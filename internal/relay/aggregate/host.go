@@ -68,7 +68,8 @@ func (h *Host) ensurePart(s *service) *part {
 func (r *Relay) updateMembership(h *Host, s *service) {
 	if fleet.Member(s.goal, h.node) {
 		h.ensurePart(s).member = true
-	} else if p := h.part(s); p != nil {
+	} else if h.part(s) != nil || s.isTheAgents() {
+		p := h.ensurePart(s)
 		p.member, p.place, p.unsentPlace = false, placeID{}, nil
 	}
 }
