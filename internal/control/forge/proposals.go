@@ -42,6 +42,9 @@ type proposal struct {
 	merging retry
 }
 
+// hasLostAutoMerge reports whether its pull request may still be set to merge itself, under an earlier file.
+func (p *proposal) hasLostAutoMerge() bool { return p.State == api.Proposal_STATE_PUSHED && p.Url != "" }
+
 func (r *Reporter) lookAtProposals(svc *api.ServiceRecord) {
 	unfinished := map[string]*proposal{}
 	for _, record := range svc.Forge.GetProposals() {
@@ -84,7 +87,7 @@ func (r *Reporter) follow(ctx context.Context, p *proposal) error {
 	switch {
 	case pr != nil && pr.closed || p.ObsoleteBecause != "":
 		return r.finish(ctx, p, pr)
-	case pr == nil && p.State == api.Proposal_STATE_OPEN: // Somebody has deleted it, or aimed it at another branch.
+	case pr == nil && (p.State == api.Proposal_STATE_OPEN || p.hasLostAutoMerge()): // Somebody has deleted it, or aimed it at another branch.
 		return r.finish(ctx, p, pr)
 	case p.frozen: // An operator has asked that nothing be changed.
 		return r.holdBack(ctx, p, pr)
@@ -94,7 +97,7 @@ func (r *Reporter) follow(ctx context.Context, p *proposal) error {
 
 // holdBack takes back the request to merge a pull request. The first poll after the thaw makes it again.
 func (r *Reporter) holdBack(ctx context.Context, p *proposal, pr *pullRequest) error {
-	if p.merging = (retry{}); pr == nil || r.Source.Forge.AutoMerge == "" {
+	if p.merging = (retry{}); pr == nil || r.Source.Forge.AutoMerge == "" && !p.hasLostAutoMerge() {
 		return nil
 	}
 	return during("keep "+pr.url+" from being merged during the freeze", r.client.cancelMerge(ctx, pr))
@@ -106,6 +109,9 @@ func (r *Reporter) propose(ctx context.Context, p *proposal, pr *pullRequest) (e
 		pr, err = r.client.openPullRequest(ctx, p.Branch, p.title, r.body(p))
 	} else if p.described != p.Commit {
 		err = r.client.editPullRequest(ctx, pr, r.body(p), false)
+	}
+	if err == nil && p.hasLostAutoMerge() {
+		err = r.client.cancelMerge(ctx, pr)
 	}
 	if err != nil {
 		return during("propose the revert of "+fleet.Short(p.culprit), err)

@@ -174,3 +174,20 @@ func TestABranchWithSomebodysCommitsStaysAlthoughItNeverHadAPullRequest(t *testi
 		}
 	})
 }
+
+func TestAutoMergeIsTurnedOffOnceTheFileLacksIt(t *testing.T) {
+	for _, frozen := range []string{"", "a holiday"} {
+		onEachForge(t, func(t *testing.T, w *world) {
+			s, p := proposing(w, "squash")
+			s.elect()
+			s.after(5*time.Second, func(*forgetest.PullRequest) {
+				s.Spec.Source.Forge.AutoMerge, p.State, s.FrozenBecause = "", api.Proposal_STATE_PUSHED, frozen
+			})
+			s.after(2*time.Minute, func(pr *forgetest.PullRequest) {
+				if pr.AutoMerge != "" || pr.Closed {
+					t.Errorf("the pull request is %+v", pr)
+				}
+			})
+		})
+	}
+}

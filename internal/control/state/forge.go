@@ -71,13 +71,20 @@ func withoutForge(src *api.Source) *api.Source {
 	return src
 }
 
+func sameProject(a, b *api.Forge) bool { return a.GetUrl() == b.GetUrl() && a.GetProject() == b.GetProject() }
+
 // applyForge takes the forge of a file that is being applied, before that replaces the service's own. It forgets what was known of
 // any other project.
 func (s *State) applyForge(svc *Service, spec *api.Service) {
 	old, next := svc.Spec.Source.GetForge(), spec.Source.GetForge()
 	svc.Forge, svc.ForgeLeft = svc.ForgeToTell(), nil
-	if svc.Forge != nil && old.GetUrl() == next.GetUrl() && old.GetProject() == next.GetProject() {
+	if svc.Forge != nil && sameProject(old, next) {
 		svc.Forge.Token = nil
+		for _, p := range svc.Forge.Proposals {
+			if Unfinished(p) && old.GetAutoMerge() != "" && next.GetAutoMerge() == "" {
+				p.State = api.Proposal_STATE_PUSHED // Its pull request has yet to be set up as the file says.
+			}
+		}
 		return
 	}
 	svc.Forge = nil

@@ -71,11 +71,12 @@ func (s *State) followPullRequest(svc *Service, found *api.Proposal) {
 	if p == nil || !Unfinished(p) || found.State <= p.State {
 		return
 	}
+	isNew := p.Url == ""
 	p.State, p.Url, p.MergedAs = found.State, fleet.Line(found.Url, maxFailureBytes), fleet.Line(found.MergedAs, maxSubjectBytes)
 	if !Unfinished(p) {
 		p.Message = ""
 	}
-	if culprit := svc.Commit(p.CulpritSeq); p.State == api.Proposal_STATE_OPEN && svc.Proposal(culprit) == p {
+	if culprit := svc.Commit(p.CulpritSeq); isNew && p.State == api.Proposal_STATE_OPEN && svc.Proposal(culprit) == p {
 		svc.notifyOfRevert(culprit, "commit.revert_proposed")
 		s.record(byTrain, "proposed to revert commit %s of %s: %s", fleet.Short(culprit.Id), svc.Name(), p.Url)
 	}
