@@ -54,6 +54,10 @@ func (c control) RetireKeys(ctx context.Context, req *api.KeysRequest) (*api.Don
 		// Check before proposing. The log remembers each order's answer by its key, so an order that it refused for
 		// coming too early could never be retried with the same key.
 		_, err := readUnconfirmed(ctx, func(t *term) (*api.Done, uint64, error) {
+			if lost := t.leader.LostServices(); len(lost) > 0 {
+				return nil, 0, wire.Refusal(connect.CodeFailedPrecondition, fmt.Errorf("hosts have a goal of %s, which a restore has "+
+					"forgotten and only the former keys have signed: apply its file, and run `fleetwave keep`", lost[0]))
+			}
 			return nil, 0, t.state.CheckRenewalsOver(t.machine.now())
 		})
 		if err != nil {

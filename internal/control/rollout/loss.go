@@ -110,3 +110,16 @@ func answerAfterLoss(grant *api.Grant, svc *state.Service, want *api.Activation)
 		grant.Revoking = append(grant.Revoking, &api.Activation{Service: want.Service, Group: want.Group, Release: want.Release})
 	}
 }
+
+// LostServices names the services that the log lacks, and of which a relay has a goal.
+func (t *term) LostServices() (names []string) {
+	for _, report := range t.reports.relays {
+		for name, epoch := range report.unrecorded {
+			if _, err := t.state.Service(name); err != nil && epoch > t.state.LastEpoch(name) {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

@@ -95,3 +95,11 @@ func TestAPlainKeepMustBringTheNewestGoalThatARelayHas(t *testing.T) {
 		}
 	}
 }
+
+func TestTheServicesThatOnlyRelaysKnowAreNamed(t *testing.T) {
+	r := newRig(t, 1, nil)
+	err := r.leader.Summary("relay", &api.Summary{Aggregates: []*api.Aggregate{{Service: "web", GoalEpoch: 9}, {Service: "draining"}}})
+	if lost := r.leader.LostServices(); err != nil || len(lost) != 1 || lost[0] != "web" {
+		t.Errorf("they are %v: %v", lost, err)
+	}
+}

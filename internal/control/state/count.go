@@ -55,6 +55,8 @@ func encodeIfAny(hosts *roaring.Bitmap) []byte {
 	return fleet.EncodeHosts(hosts)
 }
 
+const labelsWereLost = "its certificate has them, from an order that has been lost"
+
 // relabel changes a host's labels. The controllers go by these from now on, whatever its certificate says.
 func (s *State) relabel(by string, n *api.Node, change *api.ChangeNodeRequest) error {
 	for _, reserved := range []string{"name", "region", "rack"} {
@@ -71,7 +73,7 @@ func (s *State) relabel(by string, n *api.Node, change *api.ChangeNodeRequest) e
 	if err := fleet.CheckNode(n); err != nil {
 		return reject(Invalid, "%v", err)
 	}
-	if err := s.checkStaysInStage(n); err != nil {
+	if err := s.checkStaysInStage(n, change.Reason == labelsWereLost); err != nil {
 		return err
 	}
 	n.LabelsVersion = s.data.Serial + 1

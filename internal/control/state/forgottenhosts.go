@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -22,8 +24,15 @@ func (s *State) ForgottenHost(who *api.Node) *api.Node {
 	return &api.Node{
 		Name: who.Name, Role: who.Role, Region: who.Region, Rack: who.Rack, Address: who.Address, Number: who.Number,
 		Labels: who.Labels, LabelsVersion: who.LabelsVersion, PublicKey: who.PublicKey, KeySerial: who.KeySerial,
-		ExcludedBecause: old.GetExcludedBecause(), Retired: old.GetRetired(),
+		ExcludedBecause: old.GetExcludedBecause(), Retired: old.GetRetired() && !s.predatesLossOf(old, who),
 	}
+}
+
+// predatesLossOf reports whether a record is from before the restore that forgot a key, and so older than that key.
+func (s *State) predatesLossOf(record, key *api.Node) bool {
+	return slices.ContainsFunc(s.data.MemberList.ForgottenSerials, func(lost *api.SerialRange) bool {
+		return lost.First <= key.KeySerial && key.KeySerial <= lost.Last && fleet.MaxHostNumber+record.Version < lost.Last
+	})
 }
 
 // mayHaveALostKey reports whether a host's key on record may have been revoked by an enrolment that a restore has lost.

@@ -125,7 +125,7 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 		if old != nil {
 			moved := proto.CloneOf(n)
 			moved.Number = old.Number
-			if err := s.checkStaysInStage(moved); err != nil {
+			if err := s.checkStaysInStage(moved, false); err != nil {
 				return nil, err
 			}
 		}

@@ -1,0 +1,44 @@
+package state_test
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+)
+
+func TestAHostThatReturnedFromRetirementAfterTheBackupComesBackOnRecord(t *testing.T) {
+	lost, l := New(t, 1, nil), New(t, 1, nil)
+	lost.Must(change("h1", api.ChangeNodeRequest_ACTION_RETIRE))
+	l.Must(change("h1", api.ChangeNodeRequest_ACTION_RETIRE))
+	host, err := enrolWith(lost, &api.Token{Role: api.Role_ROLE_HOST}, &api.Node{Name: "h1", Region: "a", Address: "new:1", PublicKey: Hash("new")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.Must(termBegins(&api.BeginTerm{LostEntries: true, ByOperator: true}))
+	l.Must(&api.Command{Kind: &api.Command_MergeMemberList{MergeMemberList: lost.MemberList()}})
+	if l.Must(&api.Command{Kind: &api.Command_Introduce{Introduce: host}}); l.Revoked(host.PublicKey) || l.Node("h1").Retired {
+		t.Errorf("it is shut out: %v", l.Node("h1"))
+	}
+}
+
+func TestARolloutInTheBackupKeepsNoHostFromItsLaterLabels(t *testing.T) {
+	l := New(t, 4, nil)
+	early := change("h1", api.ChangeNodeRequest_ACTION_LABEL)
+	early.GetChangeNode().SetLabels = map[string]string{"ring": "early"}
+	l.Must(early)
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Stages = []*api.RolloutStage{{Name: "first", Hosts: &api.Selector{Labels: map[string]*api.Values{"ring": {AnyOf: []string{"early"}}}}}, {Name: "rest"}}
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	l.Publish("v1")
+	l.Must(Start("v1"))
+	certified := proto.CloneOf(l.Node("h1"))
+	certified.Labels, certified.LabelsVersion = map[string]string{"tier": "db"}, certified.LabelsVersion+10
+
+	l.Must(termBegins(&api.BeginTerm{LostEntries: true, ByOperator: true}))
+	if l.Must(&api.Command{Kind: &api.Command_ChangeNode{ChangeNode: l.LostLabels(certified)}}); l.Node("h1").Labels["tier"] != "db" {
+		t.Errorf("its labels are %v", l.Node("h1").Labels)
+	}
+}
