@@ -1,6 +1,6 @@
 # O4 = S6 = T21. A commit that git could not check out never failed
 
-Partly fixed: see the last paragraph.
+Closed since: an output file that may be a copy of a pointer is refused. At the time it was partly fixed: see the last paragraph.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # S15. Builds answered each other on loopback, and programs reached each other's `$PORT`
 
-Partly fixed: builds still share the network on a builder without `pasta`. `knownbugs/run S15` shows that.
+Closed since: such a builder does not start without `--trust-committers`. At the time it was partly fixed: builds still share the network on a builder without `pasta`. `knownbugs/run S15` shows that.
 
 ## How it showed
 

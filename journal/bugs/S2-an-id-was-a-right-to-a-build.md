@@ -1,6 +1,6 @@
 # S2. A deployer of one service could download every other service's build on its hosts
 
-Partly fixed: see "What is left".
+Closed since: a limited role always proves that it has a build. At the time it was partly fixed: see "What is left".
 
 ## How it showed
 

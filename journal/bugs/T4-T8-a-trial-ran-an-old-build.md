@@ -1,6 +1,6 @@
 # T4 and T8. A trial on hosts compared a new build with an old one
 
-Partly fixed: with builds from your own CI, nobody can be asked to build the parent again, so a spoilt build still gets its sound commit reverted. `knownbugs/run T4` shows that.
+Closed since: builds from your own CI are no longer reverted. At the time it was partly fixed: with builds from your own CI, nobody can be asked to build the parent again, so a spoilt build still gets its sound commit reverted. `knownbugs/run T4` shows that.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # X185. A bad build passes a comparison with an outage long past
 
-Open. It came with the fix of [X165](X165-a-bare-majoritys-deadline-left-no-mark.md), and was never released.
+Fixed since: [the record has the time at which an ending gave way](../going-back.md). It came with the fix of [X165](X165-a-bare-majoritys-deadline-left-no-mark.md), and was never released.
 
 ## How it showed
 

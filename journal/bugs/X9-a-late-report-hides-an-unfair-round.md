@@ -1,6 +1,6 @@
 # X9. A late report hides that the parent started after the suspect's last failure
 
-Partly fixed: see "What is left". It is what [X-order](X-order-a-new-leader-counted-an-unfair-round.md) had left.
+Closed since: [holding commits](../holding-commits.md) replaced the proofs of order. At the time it was partly fixed: see "What is left". It is what [X-order](X-order-a-new-leader-counted-an-unfair-round.md) had left.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # X96. A culprit is not convicted while the leader changes in every trial
 
-Partly fixed: see [what is left](#what-is-left). It is mostly the price of [X95](X95-a-new-leader-counted-a-parent-that-was-ready-too-late.md), whose fix was kept because a wrong revert is worse than a late one.
+Closed since: [holding commits](../holding-commits.md) replaced the proofs of order. At the time it was partly fixed: see [what is left](#what-is-left). It is mostly the price of [X95](X95-a-new-leader-counted-a-parent-that-was-ready-too-late.md), whose fix was kept because a wrong revert is worse than a late one.
 
 ## How it showed
 
