@@ -43,7 +43,9 @@ type proposal struct {
 }
 
 // hasLostAutoMerge reports whether its pull request may still be set to merge itself, under an earlier file.
-func (p *proposal) hasLostAutoMerge() bool { return p.State == api.Proposal_STATE_PUSHED && p.Url != "" }
+func (p *proposal) hasLostAutoMerge() bool {
+	return p.State == api.Proposal_STATE_PUSHED && p.Url != ""
+}
 
 func (r *Reporter) lookAtProposals(svc *api.ServiceRecord) {
 	unfinished := map[string]*proposal{}

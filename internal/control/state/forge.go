@@ -71,7 +71,9 @@ func withoutForge(src *api.Source) *api.Source {
 	return src
 }
 
-func sameProject(a, b *api.Forge) bool { return a.GetUrl() == b.GetUrl() && a.GetProject() == b.GetProject() }
+func sameProject(a, b *api.Forge) bool {
+	return a.GetUrl() == b.GetUrl() && a.GetProject() == b.GetProject()
+}
 
 // applyForge takes the forge of a file that is being applied, before that replaces the service's own. It forgets what was known of
 // any other project.
