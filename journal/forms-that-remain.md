@@ -39,8 +39,7 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 
 ## Fixes whose tests are thin
 
-- FL7, OP21 and OP22 have no Go test of their own. The changes to forges ran only against stand-ins. SE27's asking of every host is untested.
-- FL7, CN128 and OP21 have no Go test of their own. The changes to forges ran only against stand-ins. SE27's asking of every host is untested.
+- FL7 has no Go test of its own. The changes to forges ran only against stand-ins. SE27's asking of every host is untested.
 - Many new tests were never run without their fix: those of `volume`, of build scripts, and most of those for input. For them the evidence is the tester's script, which showed the bug before and does not now.
 - Only the cost of uploading before the order was timed.
 - A second reader (a model) found that `lab/play/rollback.go` accepted more refusals than the product's rule gives, and that `explore` allows an unheld file to go out before a held one, as SE44 requires. The first now counts the two minutes to the order, and the second allows that only on the stable build.

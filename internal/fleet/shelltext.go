@@ -13,7 +13,11 @@ import (
 // A shell has $PORT and $DATA in its environment, so hosts leave them to it. Version 0.3.0 filled them into a shell's text too, even where
 // the shell would not, and stored releases rely on that. So hosts still fill those in, and a new file that has one is refused.
 
-var variableReference = regexp.MustCompile(`\$\w+|\$\{\w+\}`)
+var (
+	variableReference = regexp.MustCompile(`\$\w+|\$\{\w+\}`)
+	shells            = []string{"sh", "bash"}
+	commandOption     = regexp.MustCompile(`^-[a-z]*c$`)
+)
 
 // Expand replaces $NAME and ${NAME} for the given variables. Any other $ is left alone, because it may be meant for a shell.
 func Expand(text string, variables map[string]string) string {
@@ -56,7 +60,7 @@ func checkShellText(key string, args []string, variables map[string]string) erro
 }
 
 func runsShellText(args []string) bool {
-	return len(args) > 2 && args[1] == "-c" && slices.Contains([]string{"sh", "bash"}, path.Base(args[0]))
+	return len(args) > 2 && args[1] == "-c" && slices.Contains(shells, path.Base(args[0]))
 }
 
 // quotedParts returns, in order, where a shell expands nothing in its text. It leaves out what is quoted only so that a further shell or
@@ -84,14 +88,13 @@ func quotedParts(text string) (parts [][2]int) {
 }
 
 func expandsItsArguments(call *syntax.CallExpr) bool {
-	var words []string
+	afterShell := false
 	for _, word := range call.Args {
-		words = append(words, word.Lit())
-	}
-	for i, word := range words {
-		if runsShellText(words[i:]) || slices.Contains([]string{"envsubst", "eval", "trap"}, path.Base(word)) {
+		name := path.Base(word.Lit())
+		if afterShell && commandOption.MatchString(name) || slices.Contains([]string{"envsubst", "eval", "trap"}, name) {
 			return true
 		}
+		afterShell = slices.Contains(shells, name)
 	}
 	return false
 }

@@ -14,7 +14,7 @@ func TestAQuotedVariableIsFilledInForAStoredReleaseAndRefusedInANewFile(t *testi
 		`python3 -c 'open("$DATA")'`:                             `python3 -c 'open("/srv")'`,
 		"db <<END\ndir '$DATA'\nEND":                             "",
 		`db "'$DATA'" "\$DATA" '$DATABASE'`:                      "",
-		`envsubst '$DATA' <in; exec nice sh -c 'db $DATA'`:       "",
+		`envsubst '$DATA' <in; exec nice sh -ec 'db $DATA'`:      "",
 		`db '$DATA`: "",
 	} {
 		s := &api.Service{Name: "db", Run: &api.Run{Command: []string{"/bin/sh", "-c", text}, Data: "db", Replace: api.Run_REPLACE_STOP_FIRST}}

@@ -11,3 +11,6 @@
 **Cost.** Such a host starts nothing for the service until an operator has moved one folder away.
 
 **Test.** `TestTheFoldersOfAnEarlierAgentThatRanMeanwhileAreNotPassedOver` in internal/host/volume.
+
+**Two more ways were weighed, and not built.** Relays could withhold goals from a host whose agent is older than the rolled-out one. But a new host looks just the same, and so does one that cannot be upgraded, which would then never serve.
+Or the new agent could make the identity unreadable to 0.3.0 once `--data` is empty. That takes all of the host's services down until somebody installs the package there, since not even an upgrade would reach it.

@@ -20,4 +20,4 @@ Up to 2 s more if no controller answers.
 
 ## Tests
 
-The tester's script. It has no Go test.
+The script `spare-key` in cmd/fleetwave.

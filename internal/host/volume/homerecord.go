@@ -55,6 +55,10 @@ func (k *Keeper) keepHome(id uint32, idle bool) (home string, inUse bool, err er
 	defer k.lock("", fmt.Sprint(id))()
 	file := HomeIn(UsersDir(k.recordsDir()), id)
 	known, unreadable := readRecord(file)
+	if known != nil && known.filesWereDeleted() {
+		known = nil
+		_ = os.Remove(file)
+	}
 	if home, err = k.chooseHome(id, k.findHome(id, idle)); err != nil {
 		return "", false, err
 	}
@@ -70,17 +74,19 @@ func (k *Keeper) keepHome(id uint32, idle bool) (home string, inUse bool, err er
 		_ = recordHome(home, file) // To refuse the start would not make the files any safer.
 		return home, true, nil
 	}
-	if known == nil {
-		if unreadable != nil && isFile(file) {
-			return "", false, unreadable
-		}
-		return home, false, nil
-	}
-	if now, _ := describe(known.Path); !known.isSameFolder(now) || ShowsAStore(known.Path, time.Time{}, time.Time{}) {
+	switch {
+	case known != nil:
 		return "", false, fmt.Errorf("the files of its home are missing: put them back in %s or, to start without them, run `rm %s` on the host", known.Path, file)
+	case unreadable != nil && isFile(file):
+		return "", false, fmt.Errorf("its home is empty, and %w", unreadable)
 	}
-	_ = os.Remove(file) // The folder is the same, and its files have been deleted.
 	return home, false, nil
+}
+
+// filesWereDeleted reports whether the recorded home is still there, and has no files.
+func (r *record) filesWereDeleted() bool {
+	now, _ := describe(r.Path)
+	return r.isSameFolder(now) && !ShowsAStore(r.Path, time.Time{}, time.Time{})
 }
 
 func isSameFile(a, b string) bool {

@@ -95,3 +95,12 @@ func TestAProgramMayDeleteTheFilesOfItsHome(t *testing.T) {
 	do(t, os.Remove(openHome(t, k)))
 	openHome(t, k)
 }
+
+func TestAHomeWhoseFilesWereDeletedMayLeaveTheDataFolder(t *testing.T) {
+	k := newKeeper(t)
+	mountDisks(t, k.DataDir)
+	id, err := ClaimIDs(UsersDir(k.DataDir), "db")
+	old := writeOrders(t, HomeIn(UsersDir(k.DataDir), id))
+	do(t, err, k.AdoptAll(), os.Remove(old+"/orders"))
+	openHome(t, k)
+}
