@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"net/http"
+	"os"
 	"slices"
 	"testing"
 
@@ -75,7 +76,8 @@ func TestAHostWhoseRelaysWereReplacedLearnsWhichAgentsHaveBeenWithdrawn(t *testi
 	server.HTTP(mux)
 	retired, relay := newFakeRelay(t, f, "retired", "east"), newFakeRelay(t, f, "relay", "east")
 	f.SetServers(identitytest.At(controller, server.Addr().String()), retired.node)
-	check(host.SaveTo(saved))
+	check(host.SaveTo(t.TempDir()))
+	check(os.CopyFS(saved, os.DirFS(host.Dir()))) // The fleet keeps the original up to date.
 	f.SetServers(identitytest.At(controller, server.Addr().String()), relay.node)
 
 	old, bad := agentOf("old", 1), agentOf("bad", 2)
