@@ -108,6 +108,7 @@ func (q *Queue) backlogOf(svc *state.Service) backlog {
 			b.toBuild = append(b.toBuild, job{svc, j, j.ID()})
 		}
 	}
+	oldestFirst(b.toBuild)
 	for _, e := range svc.Line() {
 		if svc.RevertWanted(e.Commit) {
 			b.toRevert = append(b.toRevert, e.Commit)
@@ -168,7 +169,7 @@ func (q *Queue) ExtendClaim(at *api.Stamp, builder, service, id string) bool {
 	if claim.Builder != builder {
 		return false
 	}
-	if j.Urgency > judge.Newest && q.mustYield(now, svc, claim) {
+	if j.Urgency > judge.Newest && q.mustYield(now, svc, j, claim) {
 		q.lastPreempted = now
 		delete(q.claims, key)
 		return false
@@ -327,10 +328,13 @@ func (q *Queue) leftForWarmBuilder(now time.Duration, j job, builder string) boo
 
 // mustYield reports whether the head of some branch has waited long enough to preempt a claim. One that was not preemptible yields only
 // to a service that has no builder, and only if its own has an older claim, so that each service gets some builds finished.
-func (q *Queue) mustYield(now time.Duration, svc *state.Service, claim *Claim) bool {
+func (q *Queue) mustYield(now time.Duration, svc *state.Service, claimed judge.Job, claim *Claim) bool {
 	j, ok := q.nextJob(now, claim.Builder)
 	if !ok || j.Urgency > judge.Newest || now <= max(fleet.Millis(j.Seen.FleetMs), q.lastPreempted)+preemptAfter {
 		return false
+	}
+	if j.svc.Name() == svc.Name() && leavesCommitsOut(claimed) {
+		return claim.preemptible && q.headMayPreempt(now, svc, claimed)
 	}
 	var served, hasOlder bool
 	for key, other := range q.claims {
