@@ -3196,7 +3196,9 @@ type CanaryRun struct {
 	// The commit on whose trial the run is.
 	Trial string `protobuf:"bytes,520,opt,name=trial,proto3" json:"trial,omitempty"`
 	// For a cancelled run: it was no longer wanted, which says nothing about the build or the hosts.
-	Superseded    bool `protobuf:"varint,521,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	Superseded bool `protobuf:"varint,521,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// The length of its bake, if it looks for a fault that has outlasted the usual one.
+	LongBakeMs    int64 `protobuf:"varint,6300,opt,name=long_bake_ms,json=longBakeMs,proto3" json:"long_bake_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3400,6 +3402,13 @@ func (x *CanaryRun) GetSuperseded() bool {
 		return x.Superseded
 	}
 	return false
+}
+
+func (x *CanaryRun) GetLongBakeMs() int64 {
+	if x != nil {
+		return x.LongBakeMs
+	}
+	return 0
 }
 
 type TrafficPolicy struct {
@@ -6289,6 +6298,8 @@ type Trial struct {
 	LastLost *Round `protobuf:"bytes,17,opt,name=last_lost,json=lastLost,proto3" json:"last_lost,omitempty"`
 	// The newest position that both of the last two lost rounds have reached.
 	LostTwiceUpTo uint64 `protobuf:"varint,40,opt,name=lost_twice_up_to,json=lostTwiceUpTo,proto3" json:"lost_twice_up_to,omitempty"`
+	// The length of its rounds' bakes, if its fault outlasts the usual one.
+	LongBakeMs    int64 `protobuf:"varint,6300,opt,name=long_bake_ms,json=longBakeMs,proto3" json:"long_bake_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6452,6 +6463,13 @@ func (x *Trial) GetLastLost() *Round {
 func (x *Trial) GetLostTwiceUpTo() uint64 {
 	if x != nil {
 		return x.LostTwiceUpTo
+	}
+	return 0
+}
+
+func (x *Trial) GetLongBakeMs() int64 {
+	if x != nil {
+		return x.LongBakeMs
 	}
 	return 0
 }
@@ -7129,7 +7147,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bCanaries\x12,\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xd5\x06\n" +
+	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xf8\x06\n" +
 	"\tCanaryRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -7159,7 +7177,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05trial\x18\x88\x04 \x01(\tR\x05trial\x12\x1f\n" +
 	"\n" +
 	"superseded\x18\x89\x04 \x01(\bR\n" +
-	"superseded\"\\\n" +
+	"superseded\x12!\n" +
+	"\flong_bake_ms\x18\x9c1 \x01(\x03R\n" +
+	"longBakeMs\"\\\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRESULT_PASSED\x10\x01\x12\x11\n" +
@@ -7488,7 +7508,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x11dropped_after_seq\x18\xd4/ \x01(\x04R\x0fdroppedAfterSeq\"8\n" +
 	"\x04Tree\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x18\n" +
-	"\awithout\x18\x02 \x03(\tR\awithout\"\x9b\x05\n" +
+	"\awithout\x18\x02 \x03(\tR\awithout\"\xbe\x05\n" +
 	"\x05Trial\x12)\n" +
 	"\x05began\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x05began\x12\x19\n" +
 	"\bon_hosts\x18\x02 \x01(\bR\aonHosts\x12\x18\n" +
@@ -7513,7 +7533,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04open\x18\x0f \x01(\v2\x13.fleetwave.v1.RoundR\x04open\x12'\n" +
 	"\x04last\x18\x10 \x01(\v2\x13.fleetwave.v1.RoundR\x04last\x120\n" +
 	"\tlast_lost\x18\x11 \x01(\v2\x13.fleetwave.v1.RoundR\blastLost\x12'\n" +
-	"\x10lost_twice_up_to\x18( \x01(\x04R\rlostTwiceUpTo\"\xcb\a\n" +
+	"\x10lost_twice_up_to\x18( \x01(\x04R\rlostTwiceUpTo\x12!\n" +
+	"\flong_bake_ms\x18\x9c1 \x01(\x03R\n" +
+	"longBakeMs\"\xcb\a\n" +
 	"\x05Round\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x122\n" +
 	"\asuspect\x18\x02 \x01(\v2\x18.fleetwave.v1.Round.SideR\asuspect\x122\n" +

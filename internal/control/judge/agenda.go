@@ -147,8 +147,9 @@ func (l Line) withRevertedCommits() map[*Entry]bool {
 // suspicion returns the entries whose results would show where a failing entry's fault began: those before it that have yet to take
 // the same test, in the order of a bisection.
 func (e *Entry) suspicion() (untested []*Entry) {
-	for p := e.Parent; p != nil && (p.Status == Unbuilt || p.Status == Untried && e.Status == Failed); p = p.Parent {
-		if untested = append(untested, p); !p.Waits && e.Status == Failed {
+	onCanaries := e.Status == Failed || e.Status == Barred && e.NeedsLongRun
+	for p := e.Parent; p != nil && (p.Status == Unbuilt || p.Status == Untried && onCanaries); p = p.Parent {
+		if untested = append(untested, p); !p.Waits && onCanaries {
 			break
 		}
 	}

@@ -69,6 +69,8 @@ type Evidence struct {
 	Bar      *api.Bar
 	// ClearedMs is the fleet time at which a success last made up for earlier failures, or zero.
 	ClearedMs int64
+	// NeedsLongRun means that the tree may have a fault that has outlasted a bake, so that only the pass of a long run counts.
+	NeedsLongRun bool
 }
 
 // Failing reports whether the tree has failed to build or to run.
@@ -107,6 +109,19 @@ type Standing struct {
 func (s Standing) PassedIn(regions ...string) bool {
 	there := func(region string) bool { return len(regions) == 0 || slices.Contains(regions, region) }
 	return s.Succeeded || len(s.Failures) == 0 && slices.ContainsFunc(s.PassedRegions, there)
+}
+
+// FailedLate reports whether a failed run was a long one, in which the program had started well.
+func FailedLate(run *api.CanaryRun) bool { return run.LongBakeMs > 0 && !run.FailedAtStart }
+
+// LongBakeMs returns a bake that is half as long again as the late failures took, or zero if there are none.
+func (s Standing) LongBakeMs() (ms int64) {
+	for _, run := range s.Failures {
+		if FailedLate(run) {
+			ms = max(ms, (run.Ended.FleetMs-run.Opened.FleetMs)*3/2)
+		}
+	}
+	return ms
 }
 
 // FailedOn returns the hosts of the failures, in order of name.

@@ -24,6 +24,7 @@ func Begin(e *Entry, coin uint64, now *api.Stamp) *api.Trial {
 	t := copyOf(e.Trial)
 	if t.Held == nil {
 		t.OnHosts, t.Regions, t.LastFailedOn = e.OnHosts(), e.FailedIn(), e.failure.Canaries.FailedOn()
+		t.LongBakeMs = max(t.LongBakeMs, e.failure.Canaries.LongBakeMs())
 		if t.Began == nil || t.Began.FleetMs <= t.Freed.GetFleetMs() {
 			t.Began, t.TriedWith = cmp.Or(e.failure.FirstFailure(), now), nil
 		}

@@ -153,7 +153,8 @@ func (c *canaryRound) whyUnwanted(svc *state.Service) string {
 	run, commit := first.record, svc.CommitByID(first.record.Commit)
 	switch e := svc.Line().Entry(commit); {
 	case run.Commit == "":
-	case !svc.HasNextSettings(run) || first.policy.BakeMs != svc.Spec.Policy.BakeMs:
+	case !svc.HasNextSettings(run) || run.LongBakeMs == 0 && first.policy.BakeMs != cmp.Or(svc.LongBakeFor(run), svc.Spec.Policy.BakeMs),
+		first.policy.BakeMs < svc.Spec.Policy.BakeMs:
 		return "the settings or the bake have changed"
 	case run.Round > 0 && svc.OpenRound(run) == nil:
 		return "its commit is no longer on trial, or there is an incident"

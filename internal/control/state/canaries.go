@@ -180,6 +180,8 @@ func (s *State) startCanaryRound(svc *Service, start *api.StartCanaryRound) erro
 		if inTrial := start.Trial != "" || len(start.Sides) > 1; inTrial && svc.OpenRound(next.Run) == nil {
 			return reject(Conflict, "commit %s has no open round with that build", fleet.Short(start.Trial))
 		}
+		next.Run.LongBakeMs = svc.LongBakeFor(next.Run)
+		next.BakeMs = cmp.Or(next.Run.LongBakeMs, next.BakeMs)
 		round.Sides = append(round.Sides, next)
 	}
 
@@ -343,7 +345,7 @@ func (s *State) judgeHosts(svc *Service, round *api.CanaryRound, end *api.EndCan
 				s.beginIncident(svc, api.Incident_KIND_PROGRAMS, run.Reason, s.RegionsOf(s.HostsNamed(run.Hosts)), run.Hosts)
 			}
 		case api.CanaryRun_RESULT_FAILED:
-			passedThere := func(build string) bool { return svc.standing(build, run.Settings).PassedIn(run.Regions...) }
+			passedThere := func(build string) bool { return svc.hasPassedTestOf(run, build) }
 			sameBytes, trial := run.Commit == "" || passedThere(run.Build), svc.OpenRound(run)
 			if run.HadPassed = sameBytes || run.Control && trial != nil && passedThere(trial.Control.EarlierBuild); !run.HadPassed || cured {
 				continue

@@ -36,6 +36,7 @@ func (svc *Service) overtaken(c *api.Commit) bool {
 func (svc *Service) deriveLine() {
 	svc.next = svc.settingsWith(svc.waitingChanges())
 	svc.nextDigest = settingsDigest(svc.next)
+	svc.lateFault = svc.findLateFault()
 	svc.branch = svc.describeBranch()
 	review := judge.Judge(svc.branch)
 	svc.line, svc.agenda = review.Line, review.Agenda

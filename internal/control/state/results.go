@@ -18,9 +18,9 @@ func (svc *Service) evidence(c *api.Commit, without []string, since int64) judge
 	if slices.Equal(without, c.Without) {
 		storing = c.Storing
 	}
-	if build != "" || storing != "" {
+	if e.NeedsLongRun = svc.needsLongRun(c, without); build != "" || storing != "" {
 		var cleared int64
-		e.Canaries, cleared = svc.standingSince(cmp.Or(build, storing), svc.nextDigest, since)
+		e.Canaries, cleared = svc.standingSince(cmp.Or(build, storing), svc.nextDigest, since, e.NeedsLongRun)
 		e.Bar, e.ClearedMs = svc.barOn(c, build), max(e.ClearedMs, cleared)
 	}
 	switch {
@@ -61,12 +61,13 @@ func (svc *Service) attemptsAt(c *api.Commit, without []string, since int64) (e 
 
 // standing sums up the runs of a build under some settings.
 func (svc *Service) standing(build, settings string) judge.Standing {
-	s, _ := svc.standingSince(build, settings, 0)
+	s, _ := svc.standingSince(build, settings, 0, false)
 	return s
 }
 
 // standingSince ignores failures that ended at or before a fleet time. It also returns when a pass last made up for earlier failures.
-func (svc *Service) standingSince(build, settings string, since int64) (s judge.Standing, clearedMs int64) {
+// With long, only the pass of a long run counts.
+func (svc *Service) standingSince(build, settings string, since int64, long bool) (s judge.Standing, clearedMs int64) {
 	s.Succeeded = slices.ContainsFunc(svc.Good(), func(good *api.Release) bool {
 		return good.Build == build && settingsDigest(good.Run) == settings
 	})
@@ -74,6 +75,7 @@ func (svc *Service) standingSince(build, settings string, since int64) (s judge.
 		switch {
 		case run.Settings != settings:
 			continue
+		case run.Result == api.CanaryRun_RESULT_PASSED && run.LongBakeMs == 0 && (long || slices.ContainsFunc(s.Failures, judge.FailedLate)):
 		case run.Result == api.CanaryRun_RESULT_PASSED:
 			s.PassedRegions, s.PassedMs = append(s.PassedRegions, run.Regions...), run.Ended.FleetMs
 			if s.FirstPassedMs = cmp.Or(s.FirstPassedMs, s.PassedMs); len(s.Failures) > 0 {

@@ -37,6 +37,7 @@ type Service struct {
 	branch     *judge.Branch
 	line       judge.Line
 	agenda     []judge.Job
+	lateFault  lateFault
 	// needed has the entries without whose builds the train or the search cannot go on.
 	needed    map[*judge.Entry]bool
 	reversals []reversal

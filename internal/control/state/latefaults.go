@@ -1,0 +1,73 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A fault that outlasts a bake passes the canaries, and fails one rollout after another. So once a rollout has failed after its first
+// wave, a tree that may have its fault must pass a long run. The usual search and trial follow. See journal/thirty-minutes.md.
+
+// maxLongBakes limits a long bake, in ordinary ones. A rollout may have been paused, or slow for other reasons.
+const maxLongBakes = 8
+
+// A lateFault is one that has failed the rollout of a tree within bakeMs. The zero value stands for none.
+type lateFault struct {
+	upToSeq uint64
+	without []string
+	bakeMs  int64
+}
+
+// findLateFault returns the latest such fault that no release has got past yet.
+func (svc *Service) findLateFault() (fault lateFault) {
+	if !fleet.HoldsCommits(svc.Spec.Source) || !svc.hasCanaries() {
+		return fault
+	}
+	usual := svc.Spec.Policy.GetBakeMs()
+	for _, r := range svc.Rollouts {
+		if r.ToSeq <= svc.ShippedSeq || r.StageIndex > 0 || len(r.Waves) < 2 || r.Waves[0].Reached == nil ||
+			r.Ending.GetCause() != api.Cause_CAUSE_VERDICT || svc.Barred(r.Release.Build) == nil || svc.Commit(r.ToSeq).GetDropped() {
+			continue
+		}
+		if took := min(r.Ending.Ended.FleetMs-r.Waves[0].Reached.FleetMs, maxLongBakes*usual); took > usual {
+			fault = lateFault{r.ToSeq, r.Release.Without, max(fault.bakeMs, took)}
+		}
+	}
+	return fault
+}
+
+// needsLongRun reports whether a tree may have the late fault. One that lacks its suspect leaves that to the control of the suspect's round.
+func (svc *Service) needsLongRun(c *api.Commit, without []string) bool {
+	return svc.lateFault.bakeMs > 0 && c.ShippedIn == "" && !slices.ContainsFunc(without, func(id string) bool {
+		lacked := svc.CommitByID(id)
+		return lacked.GetTrial().GetLongBakeMs() > 0 && lacked.Seq <= svc.lateFault.upToSeq && !slices.Contains(svc.lateFault.without, id)
+	})
+}
+
+// LongBakeFor returns how long a canary run must bake, or zero if the service's bake will do.
+func (svc *Service) LongBakeFor(run *api.CanaryRun) (ms int64) {
+	if round := svc.CommitByID(run.Trial).GetTrial().GetOpen(); round != nil {
+		for _, e := range svc.line { // A pass would free all of these.
+			if e.Id == run.Trial || judge.Joined(round, e) {
+				ms = max(ms, e.Trial.GetLongBakeMs())
+			}
+		}
+	} else if c := svc.CommitByID(run.Commit); c != nil && svc.needsLongRun(c, c.Without) {
+		ms = svc.lateFault.bakeMs
+	} else if c != nil {
+		ms = svc.standing(run.Build, run.Settings).LongBakeMs()
+	}
+	if ms == 0 {
+		return 0
+	}
+	return max(ms, svc.Spec.Policy.BakeMs)
+}
+
+// hasPassedTestOf reports whether a build has passed where a run has failed. An ordinary pass says nothing of what shows later.
+func (svc *Service) hasPassedTestOf(failed *api.CanaryRun, build string) bool {
+	standing, _ := svc.standingSince(build, failed.Settings, 0, judge.FailedLate(failed))
+	return standing.PassedIn(failed.Regions...)
+}
