@@ -103,12 +103,11 @@ func (q *Queue) backlogOf(svc *state.Service) backlog {
 		return b
 	}
 	b = backlog{changedIndex: svc.ChangedIndex}
-	for _, j := range svc.Agenda() {
+	for _, j := range judge.ForBuilders(svc.Agenda()) {
 		if svc.NeedsBuilder(j) {
 			b.toBuild = append(b.toBuild, job{svc, j, j.ID()})
 		}
 	}
-	oldestFirst(b.toBuild)
 	for _, e := range svc.Line() {
 		if svc.RevertWanted(e.Commit) {
 			b.toRevert = append(b.toRevert, e.Commit)
@@ -305,6 +304,9 @@ func (q *Queue) reservedForAnother(now time.Duration, j job, builder string) boo
 // The more recent its caches, the less there is to rebuild, and the smaller the delta that is uploaded. A cold builder has to
 // clone the repository and build from nothing, so it is used only when the warm ones are busy.
 func (q *Queue) leftForWarmBuilder(now time.Duration, j job, builder string) bool {
+	if maps.DeleteFunc(q.idle, func(_ string, asked time.Duration) bool { return now >= asked+idleLife }); len(q.idle) == 0 {
+		return false
+	}
 	svc, warmth := j.svc, map[string]int{}
 	for i, built := range svc.Commits[max(0, len(svc.Commits)-warmCommits):] {
 		if built.Build != "" {
@@ -318,8 +320,8 @@ func (q *Queue) leftForWarmBuilder(now time.Duration, j job, builder string) boo
 			}
 		}
 	}
-	for other, asked := range q.idle {
-		if warmth[other] > warmth[builder] && now < asked+idleLife && !q.backsOff(now, other, svc) && !q.reservedForAnother(now, j, other) {
+	for other := range q.idle {
+		if warmth[other] > warmth[builder] && !q.backsOff(now, other, svc) && !q.reservedForAnother(now, j, other) {
 			return true
 		}
 	}
@@ -333,7 +335,7 @@ func (q *Queue) mustYield(now time.Duration, svc *state.Service, claimed judge.J
 	if !ok || j.Urgency > judge.Newest || now <= max(fleet.Millis(j.Seen.FleetMs), q.lastPreempted)+preemptAfter {
 		return false
 	}
-	if j.svc.Name() == svc.Name() && leavesCommitsOut(claimed) {
+	if j.svc.Name() == svc.Name() && claimed.Overtakes() {
 		return claim.preemptible && q.headMayPreempt(now, svc, claimed)
 	}
 	var served, hasOlder bool

@@ -15,22 +15,7 @@ import (
 // headsPerBuild is how often, in the time of one build, the head may take a builder from those trees.
 const headsPerBuild = 4
 
-// leavesCommitsOut reports whether a job is a tree that lacks commits, and that a train may be waiting for.
-func leavesCommitsOut(j judge.Job) bool {
-	return j.Round == nil && j.Urgency == judge.Waiting && len(j.Lacks) > 0
-}
-
-// oldestFirst turns the order of such trees round. Those after the next fault will have to be built once more in any case.
-func oldestFirst(jobs []job) {
-	trees := slices.DeleteFunc(slices.Clone(jobs), func(j job) bool { return !leavesCommitsOut(j.Job) })
-	for i, j := range jobs {
-		if leavesCommitsOut(j.Job) {
-			jobs[i], trees = trees[len(trees)-1], trees[:len(trees)-1]
-		}
-	}
-}
-
-// headMayPreempt reports whether a service's own head may take the builder of such a tree. It takes the newest one's, once the commits
+// headMayPreempt reports whether a service's own head may take the builder of a tree that overtakes. It takes the newest one's, once the commits
 // that no build carries have waited for a while.
 func (q *Queue) headMayPreempt(now time.Duration, svc *state.Service, claimed judge.Job) bool {
 	uncarriedSince, carried := now, false

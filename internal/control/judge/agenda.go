@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -119,7 +120,35 @@ func (l Line) agenda() (jobs []Job) {
 		}
 	}
 	slices.SortStableFunc(jobs, func(a, b Job) int { return cmp.Compare(a.Urgency, b.Urgency) })
+	// Such trees are finished all at once. However many the canaries can take, these are then spread evenly, and close in on the next fault.
+	sortOvertaking(jobs, func(a, b Job) int { return cmp.Compare(bits.TrailingZeros64(b.Seq), bits.TrailingZeros64(a.Seq)) })
 	return jobs
+}
+
+// Overtakes reports whether the job is a tree that leaves commits out, and is neither the newest nor spare.
+func (j Job) Overtakes() bool { return j.Round == nil && j.Urgency == Waiting && len(j.Lacks) > 0 && j.Fault == nil }
+
+// ForBuilders returns an agenda in which the oldest trees that overtake go first. Those after the next fault will be built once more anyway.
+func ForBuilders(agenda []Job) []Job {
+	jobs := slices.Clone(agenda)
+	sortOvertaking(jobs, func(a, b Job) int { return cmp.Compare(a.Seq, b.Seq) })
+	return jobs
+}
+
+// sortOvertaking sorts the trees that overtake, and leaves the other jobs in their places.
+func sortOvertaking(jobs []Job, compare func(a, b Job) int) {
+	var trees []Job
+	for _, j := range jobs {
+		if j.Overtakes() {
+			trees = append(trees, j)
+		}
+	}
+	slices.SortStableFunc(trees, compare)
+	for i, j := range jobs {
+		if j.Overtakes() {
+			jobs[i], trees = trees[0], trees[1:]
+		}
+	}
 }
 
 // withRevertedCommits returns the entries whose trees have a commit that a later one reverts.
