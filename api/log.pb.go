@@ -188,6 +188,7 @@ type Command struct {
 	//	*Command_RegroupStages
 	//	*Command_RestartSoak
 	//	*Command_BranchRead
+	//	*Command_NoteBadFindings
 	//	*Command_NameOldRelease
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -967,6 +968,15 @@ func (x *Command) GetBranchRead() *Done {
 	return nil
 }
 
+func (x *Command) GetNoteBadFindings() *BadFindings {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_NoteBadFindings); ok {
+			return x.NoteBadFindings
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetNameOldRelease() *NameOldRelease {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_NameOldRelease); ok {
@@ -1250,6 +1260,10 @@ type Command_BranchRead struct {
 	BranchRead *Done `protobuf:"bytes,174,opt,name=branch_read,json=branchRead,proto3,oneof"`
 }
 
+type Command_NoteBadFindings struct {
+	NoteBadFindings *BadFindings `protobuf:"bytes,6300,opt,name=note_bad_findings,json=noteBadFindings,proto3,oneof"`
+}
+
 type Command_NameOldRelease struct {
 	NameOldRelease *NameOldRelease `protobuf:"bytes,176,opt,name=name_old_release,json=nameOldRelease,proto3,oneof"`
 }
@@ -1379,6 +1393,8 @@ func (*Command_RegroupStages) isCommand_Kind() {}
 func (*Command_RestartSoak) isCommand_Kind() {}
 
 func (*Command_BranchRead) isCommand_Kind() {}
+
+func (*Command_NoteBadFindings) isCommand_Kind() {}
 
 func (*Command_NameOldRelease) isCommand_Kind() {}
 
@@ -3127,7 +3143,10 @@ type ServiceRecord struct {
 	// The service file has named another branch since the head was seen. That is an order to drop the commits which it lacks.
 	HeadOfOtherBranch bool `protobuf:"varint,930,opt,name=head_of_other_branch,json=headOfOtherBranch,proto3" json:"head_of_other_branch,omitempty"`
 	// The fleet time at which a builder found the head missing from the branch, unless one has seen it there since.
-	HeadDoubtedMs int64 `protobuf:"varint,931,opt,name=head_doubted_ms,json=headDoubtedMs,proto3" json:"head_doubted_ms,omitempty"`
+	HeadDoubtedMs int64        `protobuf:"varint,931,opt,name=head_doubted_ms,json=headDoubtedMs,proto3" json:"head_doubted_ms,omitempty"`
+	BadFindings   *BadFindings `protobuf:"bytes,6300,opt,name=bad_findings,json=badFindings,proto3" json:"bad_findings,omitempty"`
+	// Under ignore_silent, if the newest rollout that opened a wave in the first stage has stopped short of its last.
+	EarlyWaves *EarlyWaves `protobuf:"bytes,6301,opt,name=early_waves,json=earlyWaves,proto3" json:"early_waves,omitempty"`
 	// The entry that accepted the newest rollout.
 	AcceptedIndex uint64 `protobuf:"varint,740,opt,name=accepted_index,json=acceptedIndex,proto3" json:"accepted_index,omitempty"`
 	// The service was created after a restore or an overrule, and has had no rollout. Hosts may run it under a lost goal, so it gives out none.
@@ -3304,6 +3323,20 @@ func (x *ServiceRecord) GetHeadDoubtedMs() int64 {
 		return x.HeadDoubtedMs
 	}
 	return 0
+}
+
+func (x *ServiceRecord) GetBadFindings() *BadFindings {
+	if x != nil {
+		return x.BadFindings
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetEarlyWaves() *EarlyWaves {
+	if x != nil {
+		return x.EarlyWaves
+	}
+	return nil
 }
 
 func (x *ServiceRecord) GetAcceptedIndex() uint64 {
@@ -5037,6 +5070,112 @@ func (x *DroppedHold) GetBefore() string {
 	return ""
 }
 
+// The comparisons of a rollout whose latest result, other than a missing one, was bad.
+type BadFindings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rollout       string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Comparisons   []string               `protobuf:"bytes,2,rep,name=comparisons,proto3" json:"comparisons,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BadFindings) Reset() {
+	*x = BadFindings{}
+	mi := &file_log_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BadFindings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BadFindings) ProtoMessage() {}
+
+func (x *BadFindings) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BadFindings.ProtoReflect.Descriptor instead.
+func (*BadFindings) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *BadFindings) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *BadFindings) GetComparisons() []string {
+	if x != nil {
+		return x.Comparisons
+	}
+	return nil
+}
+
+// The hosts that a rollout has given a build before its last wave.
+type EarlyWaves struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Hosts         []byte                 `protobuf:"bytes,2,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlyWaves) Reset() {
+	*x = EarlyWaves{}
+	mi := &file_log_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlyWaves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlyWaves) ProtoMessage() {}
+
+func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlyWaves.ProtoReflect.Descriptor instead.
+func (*EarlyWaves) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *EarlyWaves) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *EarlyWaves) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
 type StartCanaryRound_Side struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the stable release.
@@ -5051,7 +5190,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5063,7 +5202,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5123,7 +5262,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5135,7 +5274,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5215,7 +5354,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5227,7 +5366,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5282,7 +5421,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xbe$\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x88%\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -5386,7 +5525,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0eregroup_stages\x18\xac\x01 \x01(\v2\x12.fleetwave.v1.DoneH\x00R\rregroupStages\x12$\n" +
 	"\frestart_soak\x18\xad\x01 \x01(\rH\x00R\vrestartSoak\x126\n" +
 	"\vbranch_read\x18\xae\x01 \x01(\v2\x12.fleetwave.v1.DoneH\x00R\n" +
-	"branchRead\x12I\n" +
+	"branchRead\x12H\n" +
+	"\x11note_bad_findings\x18\x9c1 \x01(\v2\x19.fleetwave.v1.BadFindingsH\x00R\x0fnoteBadFindings\x12I\n" +
 	"\x10name_old_release\x18\xb0\x01 \x01(\v2\x1c.fleetwave.v1.NameOldReleaseH\x00R\x0enameOldReleaseB\x06\n" +
 	"\x04kindB\x12\n" +
 	"\x10_if_file_version\"\xf4\x02\n" +
@@ -5576,7 +5716,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xc7\x14\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xc2\x15\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -5586,7 +5726,10 @@ const file_log_proto_rawDesc = "" +
 	"endedIndex\x12&\n" +
 	"\x0erollback_epoch\x18\xbd\x02 \x01(\x04R\rrollbackEpoch\x120\n" +
 	"\x14head_of_other_branch\x18\xa2\a \x01(\bR\x11headOfOtherBranch\x12'\n" +
-	"\x0fhead_doubted_ms\x18\xa3\a \x01(\x03R\rheadDoubtedMs\x12&\n" +
+	"\x0fhead_doubted_ms\x18\xa3\a \x01(\x03R\rheadDoubtedMs\x12=\n" +
+	"\fbad_findings\x18\x9c1 \x01(\v2\x19.fleetwave.v1.BadFindingsR\vbadFindings\x12:\n" +
+	"\vearly_waves\x18\x9d1 \x01(\v2\x18.fleetwave.v1.EarlyWavesR\n" +
+	"earlyWaves\x12&\n" +
 	"\x0eaccepted_index\x18\xe4\x05 \x01(\x04R\racceptedIndex\x12-\n" +
 	"\x12may_run_unrecorded\x18\xe5\x05 \x01(\bR\x10mayRunUnrecorded\x120\n" +
 	"\x13provisional_endings\x18\xa4\x03 \x03(\tR\x12provisionalEndings\x12%\n" +
@@ -5773,7 +5916,14 @@ const file_log_proto_rawDesc = "" +
 	"\x04coin\x18\x02 \x01(\x06R\x04coin\"S\n" +
 	"\vDroppedHold\x12,\n" +
 	"\x06commit\x18\x01 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\tR\x06beforeB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\x06before\x18\x02 \x01(\tR\x06before\"I\n" +
+	"\vBadFindings\x12\x18\n" +
+	"\arollout\x18\x01 \x01(\tR\arollout\x12 \n" +
+	"\vcomparisons\x18\x02 \x03(\tR\vcomparisons\"8\n" +
+	"\n" +
+	"EarlyWaves\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12\x14\n" +
+	"\x05hosts\x18\x02 \x01(\fR\x05hostsB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -5788,7 +5938,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -5829,206 +5979,211 @@ var file_log_proto_goTypes = []any{
 	(*FileChange)(nil),              // 36: fleetwave.v1.FileChange
 	(*BeginRound)(nil),              // 37: fleetwave.v1.BeginRound
 	(*DroppedHold)(nil),             // 38: fleetwave.v1.DroppedHold
-	nil,                             // 39: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 40: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 41: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 42: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 43: fleetwave.v1.CanaryRound.Side
-	nil,                             // 44: fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	nil,                             // 45: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 46: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 47: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 48: fleetwave.v1.Node
-	(*Goal)(nil),                    // 49: fleetwave.v1.Goal
-	(*MemberList)(nil),              // 50: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 51: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 52: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 53: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 54: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 55: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 56: fleetwave.v1.Keys
-	(*Service)(nil),                 // 57: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 58: fleetwave.v1.ServiceOrder
-	(*KeepRequest)(nil),             // 59: fleetwave.v1.KeepRequest
-	(*Secret)(nil),                  // 60: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 61: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 62: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 63: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 64: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 65: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 66: fleetwave.v1.RebuildRequest
-	(*CommitOrder)(nil),             // 67: fleetwave.v1.CommitOrder
-	(*PublishRequest)(nil),          // 68: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 69: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 70: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 71: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 72: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 73: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 74: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 75: fleetwave.v1.Done
-	(Role)(0),                       // 76: fleetwave.v1.Role
-	(*Selector)(nil),                // 77: fleetwave.v1.Selector
-	(Cause)(0),                      // 78: fleetwave.v1.Cause
-	(*Run)(nil),                     // 79: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 80: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 81: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 82: fleetwave.v1.Access
-	(*Rollout)(nil),                 // 83: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 84: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 85: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 86: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 87: fleetwave.v1.Incident
-	(*Release)(nil),                 // 88: fleetwave.v1.Release
-	(*Proposal)(nil),                // 89: fleetwave.v1.Proposal
-	(*ApplyServiceResponse)(nil),    // 90: fleetwave.v1.ApplyServiceResponse
-	(CanaryRun_Result)(0),           // 91: fleetwave.v1.CanaryRun.Result
+	(*BadFindings)(nil),             // 39: fleetwave.v1.BadFindings
+	(*EarlyWaves)(nil),              // 40: fleetwave.v1.EarlyWaves
+	nil,                             // 41: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 42: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 43: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 44: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 45: fleetwave.v1.CanaryRound.Side
+	nil,                             // 46: fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	nil,                             // 47: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 48: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 49: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 50: fleetwave.v1.Node
+	(*Goal)(nil),                    // 51: fleetwave.v1.Goal
+	(*MemberList)(nil),              // 52: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 53: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 54: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 55: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 56: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 57: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 58: fleetwave.v1.Keys
+	(*Service)(nil),                 // 59: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 60: fleetwave.v1.ServiceOrder
+	(*KeepRequest)(nil),             // 61: fleetwave.v1.KeepRequest
+	(*Secret)(nil),                  // 62: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 63: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 64: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 65: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 66: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 67: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 68: fleetwave.v1.RebuildRequest
+	(*CommitOrder)(nil),             // 69: fleetwave.v1.CommitOrder
+	(*PublishRequest)(nil),          // 70: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 71: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 72: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 73: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 74: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 75: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 76: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 77: fleetwave.v1.Done
+	(Role)(0),                       // 78: fleetwave.v1.Role
+	(*Selector)(nil),                // 79: fleetwave.v1.Selector
+	(Cause)(0),                      // 80: fleetwave.v1.Cause
+	(*Run)(nil),                     // 81: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 82: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 83: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 84: fleetwave.v1.Access
+	(*Rollout)(nil),                 // 85: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 86: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 87: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 88: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 89: fleetwave.v1.Incident
+	(*Release)(nil),                 // 90: fleetwave.v1.Release
+	(*Proposal)(nil),                // 91: fleetwave.v1.Proposal
+	(*ApplyServiceResponse)(nil),    // 92: fleetwave.v1.ApplyServiceResponse
+	(CanaryRun_Result)(0),           // 93: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	46,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	46,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	47,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	48,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	48,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	48,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	49,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	50,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
 	34,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
-	49,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	51,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
 	2,   // 7: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	50,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	52,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 9: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	48,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	48,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	51,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	50,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	50,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	53,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 13: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	52,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	53,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	54,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	55,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	56,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	57,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	58,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	58,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	58,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	59,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	60,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	61,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	62,  // 26: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	54,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	55,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	56,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	57,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	58,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	59,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	60,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	60,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	60,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	61,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	62,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	63,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	64,  // 26: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 27: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	63,  // 28: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	64,  // 29: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	65,  // 30: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	65,  // 28: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	66,  // 29: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	67,  // 30: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	8,   // 31: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
 	8,   // 32: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	66,  // 33: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	67,  // 34: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
-	67,  // 35: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	68,  // 33: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	69,  // 34: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	69,  // 35: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
 	37,  // 36: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	68,  // 37: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	70,  // 37: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
 	13,  // 38: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	69,  // 39: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	71,  // 39: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
 	26,  // 40: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	70,  // 41: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	72,  // 41: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	9,   // 42: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	10,  // 43: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	11,  // 44: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
 	14,  // 45: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
 	13,  // 46: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	71,  // 47: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	72,  // 48: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	73,  // 49: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	73,  // 47: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	74,  // 48: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	75,  // 49: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	15,  // 50: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
 	16,  // 51: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
 	17,  // 52: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
 	31,  // 53: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	48,  // 54: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	74,  // 55: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	50,  // 54: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	76,  // 55: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
 	29,  // 56: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	75,  // 57: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	75,  // 58: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	12,  // 59: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	48,  // 60: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	50,  // 61: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 62: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	48,  // 63: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	76,  // 64: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	46,  // 65: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	77,  // 66: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	39,  // 67: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	46,  // 68: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	40,  // 69: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	78,  // 70: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	41,  // 71: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	42,  // 72: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	16,  // 73: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	43,  // 74: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	46,  // 75: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	46,  // 76: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	79,  // 77: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	80,  // 78: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 79: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	46,  // 80: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	48,  // 81: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 82: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	50,  // 83: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	22,  // 84: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	34,  // 85: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	81,  // 86: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	81,  // 87: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	60,  // 88: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	82,  // 89: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 90: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	35,  // 91: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	57,  // 92: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	49,  // 93: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	83,  // 94: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	84,  // 95: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	63,  // 96: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	33,  // 97: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	85,  // 98: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 99: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	38,  // 100: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	23,  // 101: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	24,  // 102: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	44,  // 103: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	32,  // 104: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	32,  // 105: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	20,  // 106: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	31,  // 107: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	19,  // 108: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	86,  // 109: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18,  // 110: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	87,  // 111: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	30,  // 112: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	27,  // 113: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	25,  // 114: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	25,  // 115: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	36,  // 116: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	57,  // 117: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	88,  // 118: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	89,  // 119: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	60,  // 120: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	45,  // 121: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	89,  // 122: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	88,  // 123: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 124: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	88,  // 125: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	88,  // 126: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	46,  // 127: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	86,  // 128: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	87,  // 129: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	85,  // 130: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	85,  // 131: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	78,  // 132: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	46,  // 133: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	90,  // 134: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	48,  // 135: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	85,  // 136: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	91,  // 137: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	86,  // 138: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	88,  // 139: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	140, // [140:140] is the sub-list for method output_type
-	140, // [140:140] is the sub-list for method input_type
-	140, // [140:140] is the sub-list for extension type_name
-	140, // [140:140] is the sub-list for extension extendee
-	0,   // [0:140] is the sub-list for field type_name
+	77,  // 57: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	77,  // 58: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	39,  // 59: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	12,  // 60: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	50,  // 61: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	52,  // 62: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 63: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	50,  // 64: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	78,  // 65: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	48,  // 66: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	79,  // 67: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	41,  // 68: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	48,  // 69: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	42,  // 70: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	80,  // 71: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	43,  // 72: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	44,  // 73: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	16,  // 74: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	45,  // 75: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	48,  // 76: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	48,  // 77: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	81,  // 78: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	82,  // 79: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 80: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	48,  // 81: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	50,  // 82: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 83: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	52,  // 84: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	22,  // 85: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	34,  // 86: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	83,  // 87: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	83,  // 88: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	62,  // 89: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	84,  // 90: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 91: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	35,  // 92: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	59,  // 93: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	51,  // 94: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	39,  // 95: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	40,  // 96: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	85,  // 97: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	86,  // 98: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	65,  // 99: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	33,  // 100: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	87,  // 101: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 102: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	38,  // 103: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	23,  // 104: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	24,  // 105: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	46,  // 106: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	32,  // 107: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	32,  // 108: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	20,  // 109: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	31,  // 110: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	19,  // 111: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	88,  // 112: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18,  // 113: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	89,  // 114: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	30,  // 115: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	27,  // 116: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	25,  // 117: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	25,  // 118: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	36,  // 119: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	59,  // 120: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	90,  // 121: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	91,  // 122: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	62,  // 123: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	47,  // 124: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	91,  // 125: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	90,  // 126: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 127: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	90,  // 128: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	90,  // 129: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	48,  // 130: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	88,  // 131: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	89,  // 132: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	87,  // 133: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	87,  // 134: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	80,  // 135: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	48,  // 136: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	92,  // 137: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	50,  // 138: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	87,  // 139: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	93,  // 140: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	88,  // 141: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	90,  // 142: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	143, // [143:143] is the sub-list for method output_type
+	143, // [143:143] is the sub-list for method input_type
+	143, // [143:143] is the sub-list for extension type_name
+	143, // [143:143] is the sub-list for extension extendee
+	0,   // [0:143] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6103,6 +6258,7 @@ func file_log_proto_init() {
 		(*Command_RegroupStages)(nil),
 		(*Command_RestartSoak)(nil),
 		(*Command_BranchRead)(nil),
+		(*Command_NoteBadFindings)(nil),
 		(*Command_NameOldRelease)(nil),
 	}
 	file_log_proto_msgTypes[1].OneofWrappers = []any{}
@@ -6112,7 +6268,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

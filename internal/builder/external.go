@@ -3,6 +3,7 @@ package builder
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -93,17 +94,22 @@ type placeholders struct {
 	dir                     string
 	files                   []externalFile
 	opened, filled, deleted *fileWatch
+	// read sees only the reads that come before any write.
+	read *fileWatch
 }
 
 func (c checkout) watchPlaceholders(files []externalFile) placeholders {
 	watch := func(events uint32) *fileWatch { return watchFiles(c.dir, files, events) }
-	return placeholders{c.dir, files, watch(unix.IN_OPEN), watch(unix.IN_MODIFY | unix.IN_CREATE | unix.IN_MOVED_TO), watch(unix.IN_DELETE_SELF)}
+	read := watch(unix.IN_ACCESS | unix.IN_MODIFY)
+	read.ignored = unix.IN_MODIFY
+	return placeholders{c.dir, files, watch(unix.IN_OPEN), watch(unix.IN_MODIFY | unix.IN_CREATE | unix.IN_MOVED_TO), watch(unix.IN_DELETE_SELF), read}
 }
 
 func (p placeholders) close() {
 	p.opened.close()
 	p.filled.close()
 	p.deleted.close()
+	p.read.close()
 }
 
 // check fails the commit if a placeholder has been opened, and has been neither filled nor replaced. Hashing the
@@ -112,7 +118,8 @@ func (p placeholders) check() error {
 	unopened, noOpens := p.opened.untouched()
 	unfilled, noFills := p.filled.untouched()
 	undeleted, noDeletions := p.deleted.untouched()
-	blind := cmp.Or(noOpens, noFills, noDeletions)
+	unread, noReads := p.read.untouched()
+	blind := cmp.Or(noOpens, noFills, noDeletions, noReads)
 	root, err := os.OpenRoot(p.dir)
 	if err != nil {
 		return err
@@ -125,6 +132,9 @@ func (p placeholders) check() error {
 			continue
 		} else if blind != nil { // That is no fault of the commit's.
 			return fmt.Errorf("cannot tell whether the build needs %q, which it has not fetched: raise the limits in fs.inotify (%w)", file.path, blind)
+		}
+		if file.pointer != "" && !unread[file.path] && noLFS != nil && file.hasOtherContents(root) {
+			return file.failure() // They may have been made of the pointer.
 		}
 		// What git-lfs has put in a pointer's place may have been moved since.
 		replaced := !undeleted[file.path] && (missing == nil || !file.submodule && noLFS == nil)
@@ -208,6 +218,8 @@ const watchesPerQueue = 8000
 type fileWatch struct {
 	queues map[int]map[uint32]string // by instance of inotify, the paths by the number of their watch
 	err    error                     // why some file is not watched
+	// ignored are the events that end the watch on a file, and leave it untouched.
+	ignored uint32
 }
 
 func watchFiles(dir string, files []externalFile, events uint32) *fileWatch {
@@ -232,7 +244,7 @@ func watchFiles(dir string, files []externalFile, events uint32) *fileWatch {
 func (w *fileWatch) untouched() (map[string]bool, error) {
 	paths := map[string]bool{}
 	for inotify, waiting := range w.queues {
-		if err := dropTouched(inotify, waiting); err != nil {
+		if err := dropTouched(inotify, waiting, w.ignored); err != nil {
 			return nil, err
 		}
 		for _, path := range waiting {
@@ -242,7 +254,7 @@ func (w *fileWatch) untouched() (map[string]bool, error) {
 	return paths, w.err
 }
 
-func dropTouched(inotify int, waiting map[uint32]string) error {
+func dropTouched(inotify int, waiting map[uint32]string, ignored uint32) error {
 	buffer := make([]byte, 64<<10)
 	for {
 		n, err := unix.Read(inotify, buffer)
@@ -256,7 +268,7 @@ func dropTouched(inotify int, waiting map[uint32]string) error {
 			if _, err := binary.Decode(rest, binary.NativeEndian, &event); err != nil || event.Mask&unix.IN_Q_OVERFLOW != 0 {
 				return errors.New("events have been lost")
 			}
-			if event.Mask&unix.IN_IGNORED == 0 { // That says only that the watch has ended, as it does with its file.
+			if event.Mask&(ignored|unix.IN_IGNORED) == 0 { // IN_IGNORED says only that the watch has ended, as it does with its file.
 				delete(waiting, uint32(event.Wd))
 			}
 			rest = rest[unix.SizeofInotifyEvent+event.Len:]
@@ -285,4 +297,19 @@ func (e externalFile) isPlaceholder(root *os.Root) bool {
 	start := make([]byte, len(lfsPointerStart))
 	_, err = io.ReadFull(f, start)
 	return err == nil && string(start) == lfsPointerStart
+}
+
+// hasOtherContents reports whether the file in a pointer's place is not the one that the pointer names.
+func (e externalFile) hasOtherContents(root *os.Root) bool {
+	f, err := root.OpenFile(e.path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	if info, err := f.Stat(); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	sum := sha256.New()
+	_, err = io.Copy(sum, f)
+	return err == nil && !strings.Contains(e.pointer, fmt.Sprintf("oid sha256:%x", sum.Sum(nil)))
 }

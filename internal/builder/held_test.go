@@ -152,7 +152,7 @@ func TestAnIgnoredCommitNamesAMisspeltPath(t *testing.T) {
 	w := newRevertWorld(t)
 	w.change("b.txt", "first")
 	w.report()
-	for entry, want := range map[string]string{"*.py": "", "!docs": "", "apps": "apps", "lbi/**/*.py": "lbi"} {
+	for entry, want := range map[string]string{"b.*": "", "*.pyy": "*.pyy", "!docs": "", "apps": "apps", "lbi/**/*.py": "lbi"} {
 		w.service.Source.Paths = []string{"b.txt", entry}
 		w.change("c.txt", entry)
 		if c := w.report(); !c.Ignored || c.AbsentPath != want {

@@ -310,7 +310,7 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 	return nil
 }
 
-// absentPath returns the first file or folder that some paths name and that a commit lacks, or "".
+// absentPath returns the first file, folder or pattern that some paths name and that a commit lacks, or "".
 func (m *mirror) absentPath(ctx context.Context, paths []string, id string) (string, error) {
 	for _, place := range fleet.ParsePaths(paths).Places() {
 		if there, err := m.ask(ctx, "rev-parse", "--quiet", "--verify", id+":"+place); err != nil {
@@ -327,5 +327,27 @@ func (m *mirror) absentPath(ctx context.Context, paths []string, id string) (str
 			return place, nil
 		}
 	}
-	return "", nil
+	return m.unmatchedPattern(ctx, paths, id)
+}
+
+// unmatchedPattern returns a pattern among some paths that matches nothing in a commit, or "".
+func (m *mirror) unmatchedPattern(ctx context.Context, paths []string, id string) (string, error) {
+	unmatched := fleet.ParsePaths(paths).Patterns()
+	if len(unmatched) == 0 {
+		return "", nil
+	}
+	entries, err := m.git(ctx, "ls-tree", "-r", "-z", id)
+	if err != nil {
+		return "", err
+	}
+	for entry := range strings.SplitSeq(entries, "\x00") {
+		_, file, found := strings.Cut(entry, "\t")
+		maps.DeleteFunc(unmatched, func(_ string, p fleet.Paths) bool {
+			return found && (p.Covers(file) || strings.HasPrefix(entry, submoduleMode) && p.CoversSubmodule(file))
+		})
+		if len(unmatched) == 0 {
+			return "", nil
+		}
+	}
+	return slices.Min(slices.Collect(maps.Keys(unmatched))), nil
 }

@@ -2,6 +2,7 @@ package builder
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -191,12 +192,13 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 	w := newWorld(t)
 	b := w.builder(Config{})
 	w.write(".gitattributes", "*.bin filter=lfs\n")
-	w.write("model.bin", lfsPointerStart+"v1\noid sha256:"+strings.Repeat("0", 64)+"\nsize 7\n")
-	w.write("fixture.txt", lfsPointerStart+"v1\noid sha256:"+strings.Repeat("0", 64)+"\nsize 7\n")
+	pointerToDone := fmt.Sprintf("%sv1\noid sha256:%x\nsize 5\n", lfsPointerStart, sha256.Sum256([]byte("done\n")))
+	w.write("model.bin", pointerToDone)
+	w.write("fixture.txt", pointerToDone)
 	w.write("old.bin", "done\n")
 	os.Mkdir(filepath.Join(w.repo, "testdata"), 0o755)
 	w.write("testdata/.gitattributes", "*.bin !filter\n")
-	w.write("testdata/model.bin", lfsPointerStart+"v1\noid sha256:"+strings.Repeat("0", 64)+"\nsize 7\n")
+	w.write("testdata/model.bin", pointerToDone)
 	os.Mkdir(filepath.Join(w.repo, "lib"), 0o755)
 	w.git("update-index", "--add", "--cacheinfo", "160000,"+strings.Repeat("1", 40)+",lib")
 	const (
@@ -207,7 +209,9 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 		{"touch lib/file; " + pack, "", pointer},
 		{"echo fetched > model.bin; " + pack, "", empty},
 		{"echo fetched > model.bin; git init -q lib; " + pack, "", empty},
-		{"touch lib/file; cat model.bin; echo fetched > model.bin; " + pack, "", "built: done"},
+		{"touch lib/file; cat model.bin; echo done > model.bin; " + pack, "", "built: done"},
+		{"gzip -c model.bin > packed; mv packed model.bin; cp model.bin out", "", pointer},
+		{"echo done > model.bin; gzip -c model.bin > packed; mv packed model.bin; echo done > out", "", "built: done"},
 		{pack, "!lib !*.bin", "built: done"},
 		{"touch lib/file; mv model.bin out", "", pointer},
 		{"ln model.bin out", "", pointer},
@@ -219,8 +223,8 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 		{"mkdir -p .git/lfs/objects; cp model.bin out; rm model.bin", "", pointer},
 		{"mkdir out; git show HEAD:model.bin > out/model.bin", "", pointer},
 		// The first of these is at fault and the second is sound, and nothing tells them apart.
-		{"mkdir out; cp model.bin out/fixture.txt; echo fetched > model.bin", "", `blamed: "fixture.txt" in the output may be a pointer`},
-		{"mkdir out; cp -r testdata out; echo fetched > model.bin", "", `blamed: "testdata/model.bin" in the output may be a pointer`},
+		{"mkdir out; cp model.bin out/fixture.txt; echo done > model.bin", "", `blamed: "fixture.txt" in the output may be a pointer`},
+		{"mkdir out; cp -r testdata out; echo done > model.bin", "", `blamed: "testdata/model.bin" in the output may be a pointer`},
 		// A build that does not need them is sound.
 		{"cp fixture.txt out", "", "built"},
 		{"mkdir out; cp -r testdata out", "", "built"},

@@ -15,6 +15,8 @@ import (
 // maxChoices bounds the braces and double stars of one pattern, since matching may try every combination of them.
 const maxChoices = 8
 
+const patternSigns = `*?[{\`
+
 var (
 	doubleStars = regexp.MustCompile(`\*\*+`)
 	// foreignSyntax matches what means something to other tools, and would match nothing here: a regular expression's anchors, a
@@ -126,7 +128,7 @@ func checkPaths(key string, entries []string) error {
 func (p Paths) Places() (places []string) {
 	for _, e := range p.entries {
 		place := e.literal
-		if strings.ContainsAny(place, `*?[{\`) {
+		if strings.ContainsAny(place, patternSigns) {
 			place, _ = doublestar.SplitPattern(place)
 		}
 		if !e.excludes && place != "." {
@@ -134,4 +136,15 @@ func (p Paths) Places() (places []string) {
 		}
 	}
 	return places
+}
+
+// Patterns returns, by its text, each entry that includes files by a pattern, as if it were the only one.
+func (p Paths) Patterns() map[string]Paths {
+	patterns := map[string]Paths{}
+	for _, e := range p.entries {
+		if !e.excludes && strings.ContainsAny(e.literal, patternSigns) {
+			patterns[e.literal] = Paths{[]pathEntry{e}, true}
+		}
+	}
+	return patterns
 }

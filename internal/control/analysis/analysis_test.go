@@ -26,7 +26,7 @@ func TestACommandAnswersByItsExitStatus(t *testing.T) {
 			Result: rollout.Missing, Saw: "no answer from the command (exit status 2): no samples",
 		},
 		`kill -9 $$`: {
-			Result: rollout.Missing, Saw: "no answer from the command (signal: killed): it printed nothing",
+			Result: rollout.Missing, Saw: "no answer from the command (signal: killed): it printed nothing", Unanswered: true,
 		},
 	} {
 		q := &rollout.Analysis{
@@ -58,6 +58,9 @@ func TestAnEmptyAnswerIsToldFromNone(t *testing.T) {
 		{t.Context(), &api.Comparison{Prometheus: server.URL, Query: "empty"}, false},
 		{t.Context(), &api.Comparison{Prometheus: server.URL, Query: "overloaded"}, true},
 		{expired, &api.Comparison{Prometheus: server.URL, Query: "empty"}, true},
+		{t.Context(), &api.Comparison{Command: []string{"sh", "-c", "exit 2"}}, false},
+		{t.Context(), &api.Comparison{Command: []string{"sh", "-c", "kill -s KILL $$"}}, true},
+		{t.Context(), &api.Comparison{Command: []string{"sh", "-c", "/no/such/program"}}, true},
 		{expired, &api.Comparison{Command: []string{"sleep", "600"}}, true},
 	} {
 		if got := analysis.Run(c.ctx, &rollout.Analysis{Comparison: c.spec}, nil); got.Result != rollout.Missing || got.Unanswered != c.unanswered {

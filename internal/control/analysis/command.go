@@ -20,6 +20,9 @@ import (
 // nobody is the user that commands run as when the controller is root, so that they cannot read the fleet's key.
 const nobody = 65534
 
+// firstShellStatus is the lowest exit status by which a shell says that a program could not be started, or was killed.
+const firstShellStatus = 126
+
 // systemFolders is all that a command may read when it runs as the controller's own user. That user may own other keys
 // besides this controller's, so it is safer to list what is allowed than what is forbidden.
 var systemFolders = []string{
@@ -47,7 +50,8 @@ func runCommand(ctx context.Context, q *rollout.Analysis, hidden []string) rollo
 	case exit != nil && exit.ExitStatus() == 1:
 		return found(rollout.Bad, "%s", said)
 	default:
-		return missing(ctx.Err() != nil, "no answer from the command (%v): %s", cmp.Or(ctx.Err(), err), said)
+		crashed := exit == nil || exit.Signaled() || exit.ExitStatus() >= firstShellStatus
+		return missing(ctx.Err() != nil || crashed, "no answer from the command (%v): %s", cmp.Or(ctx.Err(), err), said)
 	}
 }
 

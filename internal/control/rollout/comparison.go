@@ -3,11 +3,13 @@ package rollout
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -69,6 +71,8 @@ type comparisonState struct {
 	finding   Finding   // the answer to it
 	badInARow int       // a Missing result neither adds to this nor resets it
 	wasBad    bool
+	// lastWasBad is about the latest result that was not Missing, which may be an earlier leader's.
+	lastWasBad bool
 }
 
 func (c *comparisonState) record(analysis *Analysis, f Finding) {
@@ -77,9 +81,9 @@ func (c *comparisonState) record(analysis *Analysis, f Finding) {
 	switch f.Result {
 	case Bad:
 		c.badInARow++
-		c.wasBad = true
+		c.wasBad, c.lastWasBad = true, true
 	case Good:
-		c.badInARow = 0
+		c.badInARow, c.lastWasBad = 0, false
 	}
 }
 
@@ -132,7 +136,7 @@ func (b *bake) pendingComparison(bakeEnded time.Duration, passIfMissing func(*ap
 		// A query that fails may hide bad data. Canaries leave that to the waves.
 		failedInWave := c.finding.Unanswered && c.answered.Wave > 0
 		noData := c.finding.Result == Missing && !c.finding.Unusable && !failedInWave
-		passed := c.finding.Result == Good || (noData && passIfMissing(spec) && c.badInARow == 0)
+		passed := c.finding.Result == Good || (noData && passIfMissing(spec) && !c.lastWasBad)
 		if c.answered == nil || c.answered.asked < bakeEnded || !passed {
 			return spec.Name + " (" + cmp.Or(c.finding.Saw, "no finding yet") + ")"
 		}
@@ -149,4 +153,33 @@ func (b *bake) findings() (findings []string) {
 		findings = append(findings, "traffic: "+verdict)
 	}
 	return findings
+}
+
+// recordedAsBad returns the comparisons whose last result was bad, by the replicated state.
+func (p *progress) recordedAsBad(svc *state.Service) []string {
+	if svc.BadFindings.GetRollout() != p.Id {
+		return nil
+	}
+	return svc.BadFindings.Comparisons
+}
+
+// recallBadFindings takes over from an earlier leader. Otherwise a build could pass if the data stopped after a bad result.
+func (p *progress) recallBadFindings(svc *state.Service) {
+	for i, spec := range p.policy.Comparisons {
+		p.comparisons[i].lastWasBad = slices.Contains(p.recordedAsBad(svc), spec.Name)
+	}
+}
+
+// noteBadFindings returns the command that brings that record up to date, or nil if it is.
+func (p *progress) noteBadFindings(svc *state.Service) *api.Command {
+	var names []string
+	for i, spec := range p.policy.Comparisons {
+		if spec.PassIfMissing && p.comparisons[i].lastWasBad {
+			names = append(names, spec.Name)
+		}
+	}
+	if slices.Equal(names, p.recordedAsBad(svc)) {
+		return nil
+	}
+	return &api.Command{Kind: &api.Command_NoteBadFindings{NoteBadFindings: &api.BadFindings{Rollout: p.Id, Comparisons: names}}}
 }

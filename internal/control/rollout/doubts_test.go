@@ -69,3 +69,47 @@ func TestALaterStagesVerdictNeedsAMend(t *testing.T) {
 		t.Error("a fix is not enough")
 	}
 }
+
+func TestNoWaveOpensWhileTheHeadIsInDoubt(t *testing.T) {
+	r := newRig(t, 4, &api.Policy{WavesPercent: []float64{25, 100}, BakeMs: 5000})
+	r.land("mistake")
+	r.untilWave(1)
+	r.observe(&api.ObserveCommitsRequest{After: "mistake", Doubted: true})
+	if r.runFor(time.Minute); len(r.Svc().Latest().Waves) > 1 {
+		t.Fatal("it has gone on")
+	}
+	r.readBranch(0)
+	r.untilShipped("mistake")
+}
+
+func TestANewLeaderKnowsOfAComparisonsBadResult(t *testing.T) {
+	r := newRigWhoseQueriesTimeOut(t, nil)
+	answered := false
+	r.compare = func(a *rollout.Analysis) rollout.Finding {
+		if answered || a.New.Build != r.Svc().CommitByID("bad").GetBuild() {
+			return rollout.Finding{}
+		}
+		answered = true
+		return rollout.Finding{Result: rollout.Bad}
+	}
+	r.land("bad")
+	r.runUntil("the bad result", func() bool { return answered })
+	r.runFor(time.Second)
+	r.elect()
+	if r.runFor(3 * time.Minute); r.Svc().CommitByID("bad").Shipped != nil {
+		t.Error("it has passed when the data stopped")
+	}
+}
+
+func TestABuildIsNotTriedAgainWithoutTheHostThatFellSilentOnIt(t *testing.T) {
+	r := newRig(t, 4, &api.Policy{WavesPercent: []float64{25, 100}, BakeMs: 5000, DeadlineMs: 120_000, IgnoreSilent: ignoring(1).IgnoreSilent})
+	r.shipEach("sound")
+	r.land("killer")
+	r.untilWave(1)
+	r.runFor(2 * time.Second)
+	r.exposed(r.Svc().Running())[0].dead = true
+	if r.runFor(10 * time.Minute); r.Svc().CommitByID("killer").Shipped != nil {
+		t.Fatal("it has gone to the other hosts")
+	}
+	r.shipEach("next")
+}

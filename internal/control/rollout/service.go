@@ -260,7 +260,7 @@ func (s *service) decide(svc *state.Service) (d decision) {
 		if d.command.GetFail().GetCause() == api.Cause_CAUSE_VERDICT {
 			s.verdict = s.progress.recentVerdict()
 		} else if d.command == nil {
-			d.command = s.train.prefetchNext(s.progress)
+			d.command = cmp.Or(s.progress.noteBadFindings(svc), s.train.prefetchNext(s.progress))
 		}
 	}
 	if incident := s.verdict.incident(s.term, svc); incident != nil && d.command.GetFail() == nil {
@@ -301,6 +301,7 @@ func (s *service) observeRollout(svc *state.Service) {
 	r := svc.Running()
 	if s.progress == nil || s.progress.Id != r.Id {
 		s.progress = newProgress(s.term, svc, r)
+		s.progress.recallBadFindings(svc)
 		s.train.arrivedSeq = 0
 	}
 	if r.StageIndex == 0 {

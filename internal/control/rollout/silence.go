@@ -95,3 +95,15 @@ func (t *term) ignoredSinceRolloutOf(svc *state.Service, stage int, release *api
 	}
 	return nil
 }
+
+// mayHaveSilenced keeps the train from trying a build again without the hosts that fell silent in its early waves.
+func (t *term) mayHaveSilenced(svc *state.Service, build string) wait {
+	if svc.IgnoredHosts == nil || svc.EarlyWaves.GetBuild() != build || timeouts(svc)[build] == 0 {
+		return wait{}
+	}
+	hosts := roaring.FastAnd(state.Hosts(svc.EarlyWaves.Hosts), state.Hosts(svc.IgnoredHosts), t.state.Countable(svc))
+	if count(hosts) <= fleet.MayBeMissing(count(t.state.HostsIn(svc, 0))) {
+		return wait{}
+	}
+	return waitf("a new commit, or for hosts that fell silent on this build to return or be excluded (%s)", t.listHosts(hosts))
+}

@@ -227,6 +227,9 @@ func (t *train) departWithCommit(svc *state.Service, waiting []*judge.Entry) dec
 	if pause := pauseBeforeRetry(svc, chosen.Build); t.now() < pause.ends {
 		return decision{wait: pause}
 	}
+	if held := t.mayHaveSilenced(svc, chosen.Build); held.what != "" {
+		return decision{wait: held}
+	}
 	if svc.Spec.Policy.Canary != nil && chosen.Status != judge.Passed {
 		pick = &api.Pick{Seq: pick.Seq, Because: pick.Because + "; no live canary could try it, so only its waves will"}
 	}

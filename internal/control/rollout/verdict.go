@@ -3,10 +3,12 @@ package rollout
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -24,6 +26,9 @@ const (
 	stallPatience = time.Minute
 	// hopelessFailures is the number of failures after which a host counts as unable to run the build, though it still tries.
 	hopelessFailures = 5
+	// verdictPatience is how long a later commit waits for the verdict on a build that has become ready nowhere. That takes three start
+	// timeouts, which may be more than the commit has.
+	verdictPatience = 10 * time.Minute
 )
 
 // whyBuildIsBad returns the reason for a verdict against the build, by the relays' reports, or is empty if there is none.
@@ -75,12 +80,25 @@ func (p *progress) whyStalled() string {
 	case allHaveTried && !p.evidence.cannotTell.IsEmpty() && (p.tooFewAccusersWillCome() || p.HostCount == 1):
 		return fmt.Sprintf("too many hosts have given up on the build, and cannot tell whether it is to blame (%s)",
 			p.exampleHost(p.evidence.cannotTell))
+	case p.holdsUpACommit():
+		return fmt.Sprintf("a later commit is waiting, and no host has become ready on this build in %v (%s)", verdictPatience, p.exampleHost(p.failed))
 	case p.noProgressTooLong():
 		return fmt.Sprintf("no progress for %v: of %d hosts, %d cannot run the build and %d are silent (%s)",
 			(p.now() - p.best.improvedAt).Round(time.Second), p.HostCount, count(p.cannotRun()),
 			int(p.HostCount)-count(p.present), p.exampleHost(p.cannotRun()))
 	}
 	return ""
+}
+
+// holdsUpACommit reports whether a train whose build has failed to start should make way for one that may have the fix.
+func (p *progress) holdsUpACommit() bool {
+	if p.ChosenBecause == "" || p.StageIndex > 0 || p.PausedBy != "" || p.svc.FrozenBecause != "" || len(p.Waves) != 1 || p.Waves[0].Reached != nil ||
+		p.best.healthy > 0 || p.failed.IsEmpty() || p.now() < fleet.Millis(p.Waves[0].Opened.FleetMs)+verdictPatience {
+		return false
+	}
+	return slices.ContainsFunc(p.svc.Queue(), func(c *api.Commit) bool {
+		return c.Seq > p.ToSeq && c.Build != p.Release.Build && p.svc.Shippable(c)
+	})
 }
 
 // cannotSucceed reports whether too many hosts have given up on the release. Such a host does not try it again.

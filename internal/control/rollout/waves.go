@@ -75,6 +75,9 @@ func (p *progress) openNextWave() decision {
 	if held := p.term.service(p.Service).rollbacks.holdsWaves(p.svc); held.what != "" {
 		return decision{wait: held}
 	}
+	if p.ChosenBecause != "" && p.StageIndex == 0 && p.svc.HeadDoubtedMs != 0 {
+		return decision{wait: unreadBranch(p.svc)}
+	}
 	if slices.ContainsFunc(p.limits, p.awaitsCheckAlone) {
 		return decision{wait: waitf("the comparisons of the stable build to show whether there is an outage")}
 	}

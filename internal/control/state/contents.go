@@ -47,7 +47,8 @@ func (svc *Service) nameCommitOf(release *api.Release) {
 	}
 }
 
-// originsOf returns the trees that are known to have given a build: those of releases, and then those of builders' results, newest first.
+// originsOf returns the trees that are known to have given a build: those of releases, and then those of builders' uploads and results,
+// newest first.
 func (svc *Service) originsOf(build string) (origins []*api.Release) {
 	for _, r := range slices.Backward(svc.Rollouts) {
 		if r.Release.Build == build && r.Release.Commit != "" {
@@ -55,6 +56,9 @@ func (svc *Service) originsOf(build string) (origins []*api.Release) {
 		}
 	}
 	for _, c := range slices.Backward(svc.Commits) {
+		if c.Storing == build {
+			origins = append(origins, &api.Release{Commit: c.Id, Without: c.Without})
+		}
 		for _, result := range c.Results {
 			if result.Build == build {
 				origins = append(origins, &api.Release{Commit: c.Id, Without: result.Without, BuiltFrom: result.BuiltFrom})

@@ -63,8 +63,9 @@ func (s *State) raiseFloorOverRewrite(svc *Service, needed, added []*api.Commit,
 	}
 	// A force push that drops only reverts brings their culprits back, and those must be left out again.
 	lost := slices.ContainsFunc(needed, func(c *api.Commit) bool { return len(c.Reverts) == 0 && c.RevertedBy == "" })
+	lostLive := slices.ContainsFunc(needed, func(c *api.Commit) bool { return len(c.Reverts) == 0 && c.RevertedBy == "" && c.ShippedIn != "" })
 	for _, c := range added {
-		c.MayHaveLiveChange = c.MayHaveLiveChange || lost && c.HoldOrder != nil
+		c.MayHaveLiveChange = c.MayHaveLiveChange || lostLive || lost && c.HoldOrder != nil
 	}
 	switch {
 	case len(needed) > 0 && partial:

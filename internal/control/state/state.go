@@ -351,6 +351,9 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, nil
 	case *api.Command_NameOldRelease:
 		return nil, s.nameOldRelease(svc, kind.NameOldRelease)
+	case *api.Command_NoteBadFindings:
+		svc.BadFindings = kind.NoteBadFindings
+		return nil, nil
 	case *api.Command_BranchRead:
 		svc.UnreadSinceMs, svc.HeadDoubtedMs = 0, 0
 		return nil, nil
