@@ -3198,7 +3198,9 @@ type CanaryRun struct {
 	// For a cancelled run: it was no longer wanted, which says nothing about the build or the hosts.
 	Superseded bool `protobuf:"varint,521,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// The length of its bake, if it looks for a fault that has outlasted the usual one.
-	LongBakeMs    int64 `protobuf:"varint,6300,opt,name=long_bake_ms,json=longBakeMs,proto3" json:"long_bake_ms,omitempty"`
+	LongBakeMs int64 `protobuf:"varint,6300,opt,name=long_bake_ms,json=longBakeMs,proto3" json:"long_bake_ms,omitempty"`
+	// The build is the commit's probe, so a failure is not held against the commit.
+	Probe         bool `protobuf:"varint,6301,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3409,6 +3411,13 @@ func (x *CanaryRun) GetLongBakeMs() int64 {
 		return x.LongBakeMs
 	}
 	return 0
+}
+
+func (x *CanaryRun) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
 }
 
 type TrafficPolicy struct {
@@ -5847,8 +5856,12 @@ type Commit struct {
 	MayHaveLiveChange bool `protobuf:"varint,762,opt,name=may_have_live_change,json=mayHaveLiveChange,proto3" json:"may_have_live_change,omitempty"`
 	// For a dropped commit: the seq of the newest commit at that time. The commits up to that one have it as an ancestor.
 	DroppedAfterSeq uint64 `protobuf:"varint,6100,opt,name=dropped_after_seq,json=droppedAfterSeq,proto3" json:"dropped_after_seq,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Until it ships: the build of this commit alone on the release that was stable, which has the position probe_base_seq and lacks the
+	// commits in probe.without. It never ships, and only shows where to look for a fault.
+	Probe         *BuildResult `protobuf:"bytes,6300,opt,name=probe,proto3" json:"probe,omitempty"`
+	ProbeBaseSeq  uint64       `protobuf:"varint,6301,opt,name=probe_base_seq,json=probeBaseSeq,proto3" json:"probe_base_seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -6208,6 +6221,20 @@ func (x *Commit) GetMayHaveLiveChange() bool {
 func (x *Commit) GetDroppedAfterSeq() uint64 {
 	if x != nil {
 		return x.DroppedAfterSeq
+	}
+	return 0
+}
+
+func (x *Commit) GetProbe() *BuildResult {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+func (x *Commit) GetProbeBaseSeq() uint64 {
+	if x != nil {
+		return x.ProbeBaseSeq
 	}
 	return 0
 }
@@ -7147,7 +7174,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bCanaries\x12,\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xf8\x06\n" +
+	"group_size\x18\x02 \x01(\rR\tgroupSize\"\x8f\a\n" +
 	"\tCanaryRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -7179,7 +7206,8 @@ const file_fleet_proto_rawDesc = "" +
 	"superseded\x18\x89\x04 \x01(\bR\n" +
 	"superseded\x12!\n" +
 	"\flong_bake_ms\x18\x9c1 \x01(\x03R\n" +
-	"longBakeMs\"\\\n" +
+	"longBakeMs\x12\x15\n" +
+	"\x05probe\x18\x9d1 \x01(\bR\x05probe\"\\\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRESULT_PASSED\x10\x01\x12\x11\n" +
@@ -7449,7 +7477,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04pair\x18\v \x01(\bB\x02\x18\x01R\x04pair\x12'\n" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
-	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xa4\r\n" +
+	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xfd\r\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -7505,7 +7533,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"freed_from\x18\xf9\x05 \x03(\tR\tfreedFrom\x120\n" +
 	"\x14may_have_live_change\x18\xfa\x05 \x01(\bR\x11mayHaveLiveChange\x12+\n" +
-	"\x11dropped_after_seq\x18\xd4/ \x01(\x04R\x0fdroppedAfterSeq\"8\n" +
+	"\x11dropped_after_seq\x18\xd4/ \x01(\x04R\x0fdroppedAfterSeq\x120\n" +
+	"\x05probe\x18\x9c1 \x01(\v2\x19.fleetwave.v1.BuildResultR\x05probe\x12%\n" +
+	"\x0eprobe_base_seq\x18\x9d1 \x01(\x04R\fprobeBaseSeq\"8\n" +
 	"\x04Tree\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\tR\awithout\"\xbe\x05\n" +
@@ -7833,33 +7863,34 @@ var file_fleet_proto_depIdxs = []int32{
 	64,  // 106: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
 	66,  // 107: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
 	67,  // 108: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	14,  // 109: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	14,  // 110: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	14,  // 111: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	65,  // 112: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	65,  // 113: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	65,  // 114: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	80,  // 115: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	80,  // 116: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	14,  // 117: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	14,  // 118: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	14,  // 119: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	10,  // 120: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	11,  // 121: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	12,  // 122: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	14,  // 123: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 124: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	33,  // 125: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	30,  // 126: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	33,  // 127: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	36,  // 128: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	63,  // 129: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	7,   // 130: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	131, // [131:131] is the sub-list for method output_type
-	131, // [131:131] is the sub-list for method input_type
-	131, // [131:131] is the sub-list for extension type_name
-	131, // [131:131] is the sub-list for extension extendee
-	0,   // [0:131] is the sub-list for field type_name
+	61,  // 109: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	14,  // 110: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	14,  // 111: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	14,  // 112: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	65,  // 113: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	65,  // 114: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	65,  // 115: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	80,  // 116: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	80,  // 117: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	14,  // 118: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	14,  // 119: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	14,  // 120: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	10,  // 121: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	11,  // 122: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	12,  // 123: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	14,  // 124: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 125: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	33,  // 126: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	30,  // 127: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	33,  // 128: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	36,  // 129: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	63,  // 130: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	7,   // 131: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	132, // [132:132] is the sub-list for method output_type
+	132, // [132:132] is the sub-list for method input_type
+	132, // [132:132] is the sub-list for extension type_name
+	132, // [132:132] is the sub-list for extension extendee
+	0,   // [0:132] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }

@@ -196,7 +196,10 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 	}
 	var pushing errgroup.Group
 	defer pushing.Wait()
-	if len(job.LeaveOut) > 0 {
+	isProbe := strings.HasSuffix(job.Job, fleet.ProbeSuffix)
+	if isProbe {
+		fmt.Fprintln(log, "fleetwave: this is a probe: the commit alone on the stable release. It will not ship, and a failure blames nobody")
+	} else if len(job.LeaveOut) > 0 {
 		for _, id := range result.Without {
 			fmt.Fprintf(log, "fleetwave: building without commit %s, which is or may be bad\n", fleet.Short(id))
 		}
@@ -222,7 +225,7 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 	}
 	if pushErr := pushing.Wait(); pushErr != nil {
 		fmt.Fprintf(log, "fleetwave: this build cannot ship, because its commit was not pushed: %v\n", pushErr)
-	} else if len(job.LeaveOut) > 0 {
+	} else if len(job.LeaveOut) > 0 && !isProbe {
 		result.BuiltFrom = revisions[0]
 	}
 	if err != nil {

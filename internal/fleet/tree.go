@@ -57,3 +57,6 @@ func Losses(t *api.Trial) string {
 	}
 	return "failed " + rounds + " that the branch without it passed"
 }
+
+// ProbeSuffix ends the id of a job whose build only shows where to look for a fault, and never ships.
+const ProbeSuffix = "/probe"

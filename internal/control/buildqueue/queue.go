@@ -70,6 +70,8 @@ type Claim struct {
 	expires time.Duration
 	// preemptible means that the commit was neither the newest of its branch nor in the way of a trial when it was claimed.
 	preemptible bool
+	// worth is that of its job, when it was last extended.
+	worth worth
 	// rebuilds is the commit's rebuild count when it was claimed. If the count has risen since, the claim is obsolete.
 	rebuilds uint32
 }
@@ -81,9 +83,9 @@ type job struct {
 	id string
 }
 
-// rebuilds tells apart the attempts at a job. A round has only one.
+// rebuilds tells apart the attempts at a job. A round or a probe has only one.
 func rebuilds(j judge.Job) uint32 {
-	if j.Round != nil {
+	if j.Round != nil || j.IsProbe {
 		return 0
 	}
 	return j.Rebuilds
@@ -104,7 +106,7 @@ func (q *Queue) backlogOf(svc *state.Service) backlog {
 	}
 	b = backlog{changedIndex: svc.ChangedIndex}
 	for _, j := range judge.ForBuilders(svc.Agenda()) {
-		if svc.NeedsBuilder(j) {
+		if svc.NeedsBuilder(j) && (!j.ProbeStandsIn() || j.Entry == svc.Line().Head()) {
 			b.toBuild = append(b.toBuild, job{svc, j, j.ID()})
 		}
 	}
@@ -142,6 +144,7 @@ func (q *Queue) Claim(at *api.Stamp, builder string) *api.ClaimCommitResponse {
 	q.lastServed[j.svc.Name()] = now
 	q.claims[claimKey{j.svc.Name(), j.id}] = &Claim{
 		Builder: builder, Since: now, expires: now + claimLife, preemptible: j.Urgency > judge.Newest, rebuilds: rebuilds(j.Job),
+		worth: worthOf(j.Job),
 	}
 	return j.svc.BuildJob(j.Job)
 }
@@ -168,6 +171,7 @@ func (q *Queue) ExtendClaim(at *api.Stamp, builder, service, id string) bool {
 	if claim.Builder != builder {
 		return false
 	}
+	claim.worth = worthOf(j)
 	if j.Urgency > judge.Newest && q.mustYield(now, svc, j, claim) {
 		q.lastPreempted = now
 		delete(q.claims, key)
@@ -252,6 +256,10 @@ func (q *Queue) needsBuilding(now time.Duration, j job) bool {
 	}
 	built := fleet.Millis(j.Built.GetFleetMs())
 	switch {
+	case j.IsProbe:
+		return true
+	case j.ProbeStandsIn():
+		return q.headIsDue(now, j.svc)
 	case j.Status == judge.Unbuilt:
 		return true
 	case j.Status == judge.BuildFailed:
@@ -335,8 +343,8 @@ func (q *Queue) mustYield(now time.Duration, svc *state.Service, claimed judge.J
 	if !ok || j.Urgency > judge.Newest || now <= max(fleet.Millis(j.Seen.FleetMs), q.lastPreempted)+preemptAfter {
 		return false
 	}
-	if j.svc.Name() == svc.Name() && claimed.Overtakes() {
-		return claim.preemptible && q.headMayPreempt(now, svc, claimed)
+	if j.svc.Name() == svc.Name() && (claimed.Overtakes() || claimed.IsProbe) {
+		return claim.preemptible && q.losesLeast(now, svc, claim) && (j.Urgency == judge.Blocking || q.headIsDue(now, svc))
 	}
 	var served, hasOlder bool
 	for key, other := range q.claims {

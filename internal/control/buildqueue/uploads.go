@@ -69,14 +69,16 @@ func (q *Queue) noteFinished(now time.Duration, svc *state.Service, u *uploads) 
 	for _, id := range slices.Sorted(maps.Keys(u.running)) {
 		j, found := svc.Job(id)
 		var build *api.Build
-		if found && j.Round == nil {
+		if found && j.IsProbe {
+			build = svc.Build(j.Probe.GetBuild())
+		} else if found && j.Round == nil {
 			build = svc.Build(j.Build)
 		}
 		if build != nil && build.Ready == nil && len(build.Stores) > 0 {
 			continue // The turn lasts until a second store has the build, or that store would fall ever further behind.
 		}
 		if began := u.running[id]; build != nil {
-			u.measure(max(0, fleet.Millis(max(j.Built.FleetMs, build.Ready.GetFleetMs()))-began))
+			u.measure(max(0, fleet.Millis(max(j.BuiltAt().GetFleetMs(), build.Ready.GetFleetMs()))-began))
 		} else if found && j.BuiltAt() == nil {
 			if claim := q.claimOn(now, claimKey{svc.Name(), id}, j); claim != nil && claim.Since <= began {
 				continue

@@ -28,10 +28,11 @@ const (
 	Needless
 )
 
-// A Job is something to build and to try: an entry's tree, or else the two trees of its open round.
+// A Job is something to build and to try: an entry's tree, its probe, or the two trees of its open round.
 type Job struct {
 	*Entry
 	Round   *api.Round
+	IsProbe bool
 	Urgency Urgency
 }
 
@@ -40,16 +41,22 @@ func (j Job) ID() string {
 	switch {
 	case j.Round != nil:
 		return fmt.Sprintf("%s/round-%d-%s", j.Id, j.Round.Number, fleet.TreeID(j.Round.Suspect.Tree))
+	case j.IsProbe:
+		return j.Id + fleet.ProbeSuffix
 	case len(j.Lacks) > 0:
 		return j.Id + "/" + fleet.TreeID(j.Tree())
 	}
 	return j.Id
 }
 
+func (j Job) isTree() bool { return j.Round == nil && !j.IsProbe }
+
 // BuiltAt returns when a builder last finished the job, or nil.
 func (j Job) BuiltAt() *api.Stamp {
 	if j.Round != nil {
 		return j.Round.Built
+	} else if j.IsProbe {
+		return j.Probe.GetEnded()
 	}
 	return j.Built
 }
@@ -95,6 +102,7 @@ func (l Line) agenda() (jobs []Job) {
 			jobs = append(jobs, job)
 		}
 	}
+	jobs = append(jobs, l.followLeads()...)
 	var newestBuilt uint64
 	for _, e := range l {
 		if e.Settled.GetBuild() != "" && !e.Out {
@@ -107,7 +115,7 @@ func (l Line) agenda() (jobs []Job) {
 		if !unexplained || e.Stopped {
 			continue
 		}
-		for _, untested := range e.suspicion() {
+		for _, untested := range e.worthSearching() {
 			if untested.Urgency != Blocking && !untested.Stopped {
 				untested.Urgency = Blocking
 				jobs = append(jobs, untested.Job())
@@ -119,6 +127,11 @@ func (l Line) agenda() (jobs []Job) {
 			jobs = append(jobs, e.Job())
 		}
 	}
+	for _, e := range l {
+		if job, awaited := e.ProbeJob(); awaited {
+			jobs = append(jobs, job)
+		}
+	}
 	slices.SortStableFunc(jobs, func(a, b Job) int { return cmp.Compare(a.Urgency, b.Urgency) })
 	// Such trees are finished all at once. However many the canaries can take, these are then spread evenly, and close in on the next fault.
 	sortOvertaking(jobs, func(a, b Job) int { return cmp.Compare(bits.TrailingZeros64(b.Seq), bits.TrailingZeros64(a.Seq)) })
@@ -126,7 +139,9 @@ func (l Line) agenda() (jobs []Job) {
 }
 
 // Overtakes reports whether the job is a tree that leaves commits out, and is neither the newest nor spare.
-func (j Job) Overtakes() bool { return j.Round == nil && j.Urgency == Waiting && len(j.Lacks) > 0 && j.Fault == nil }
+func (j Job) Overtakes() bool {
+	return j.isTree() && j.Urgency == Waiting && len(j.Lacks) > 0 && j.Fault == nil
+}
 
 // ForBuilders returns an agenda in which the oldest trees that overtake go first. Those after the next fault will be built once more anyway.
 func ForBuilders(agenda []Job) []Job {

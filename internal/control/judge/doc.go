@@ -14,5 +14,6 @@
 // A hold can be undone and nobody waits for it, so it may be quick. A revert cannot, and nobody waits for that either, so it is slow.
 // Some commits are never left out (guard.go). They have the same trial, and the train waits for them.
 //
-// agenda.go puts the line's trees and the rounds in the order in which builders and canaries should serve them.
+// agenda.go puts the line's trees and the rounds in the order in which builders and canaries should serve them. On a busy branch with
+// slow builds, probes.go tells it where to look first.
 package judge

@@ -48,6 +48,12 @@ type Entry struct {
 	// Next is the round that it should have next, or nil.
 	Next *Wanted
 
+	// HasProbe means that it is to be tried alone on the stable release, and Probed is what that has shown.
+	HasProbe bool
+	Probed   Evidence
+	// isLead means that its probe has failed, and that its tree and its parent's are being tried for that reason.
+	isLead bool
+
 	// failure is the evidence that made it a suspect. For a commit that was returning, that is about a later tree.
 	failure Evidence
 	// returnsAt is the first position whose tree may have it again, if it is out only until then.

@@ -34,6 +34,8 @@ type Branch struct {
 	// Evidence sums up what is known of a commit's tree without some earlier commits. It ignores the failures that ended at or before
 	// a fleet time.
 	Evidence func(c *api.Commit, without []string, sinceMs int64) Evidence
+	// Probe returns what a commit's probe has shown, and whether it is to have one. It is nil if no commit is.
+	Probe func(*api.Commit) (Evidence, bool)
 	// Live reports whether the stable or the rolling release has a commit.
 	Live func(*api.Commit) bool
 	// Find returns any commit that is remembered, or nil.

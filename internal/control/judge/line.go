@@ -30,6 +30,7 @@ func Judge(b *Branch) Review {
 			e.AwaitsFix = e.AwaitsFix || e.Convicted && (e.Trial.Open.GetWhole() || e.Next != nil && e.Next.Round.Whole)
 		}
 	}
+	w.readProbes()
 	return Review{Line: w.line, Agenda: w.line.agenda()}
 }
 

@@ -18,6 +18,9 @@ import (
 // probeDoubtedEvery is how often a group whose hosts are all doubted runs the stable release, to show that they work again.
 const probeDoubtedEvery = 30 * time.Second
 
+// Commits' probes leave one group in groupsPerFreeOne to the trees that can ship.
+const groupsPerFreeOne = 24
+
 // A placement is a round that is to start, and its first group.
 type placement struct {
 	group *canaryGroup
@@ -59,6 +62,14 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 			return placed
 		case (job.Urgency == judge.Spare || searching && job.Urgency > judge.Waiting) && 4*len(available) <= len(k.groups):
 			// Work that no commit is waiting for leaves a quarter of the groups free for work that comes later.
+		case job.IsProbe:
+			i, build := slices.IndexFunc(available, k.trustedIn()), e.Probe.GetBuild()
+			if i >= 0 && len(available) > max(1, len(k.groups)/groupsPerFreeOne) && e.Probed.Canaries.Running == nil && incident == nil &&
+				svc.Build(build).GetReady() != nil && build != cmp.Or(e.Build, e.Storing) {
+				p := runOn(svc, available[i], e)
+				p.start.Sides[0].Build = build
+				placed, available = append(placed, p), slices.Delete(available, i, i+1)
+			}
 		case job.Round != nil:
 			groups, start := k.trialOf(svc, job, available)
 			if start != nil {

@@ -159,6 +159,10 @@ func (c *canaryRound) whyUnwanted(svc *state.Service) string {
 	case run.Round > 0 && svc.OpenRound(run) == nil:
 		return "its commit is no longer on trial, or there is an incident"
 	case run.Trial != "":
+	case run.Probe:
+		if _, awaited := e.ProbeJob(); !awaited {
+			return "its commit needs no probe any more"
+		}
 	case e == nil || cmp.Or(commit.Build, commit.Storing) != run.Build || e.HoldOrder != nil:
 		return "its commit has left the branch, is held, or is being built again"
 	case run.Opened == nil && fleet.Millis(run.Started.FleetMs) > c.began && !c.builds.BuiltOrUploading(c.now(), svc, commit):

@@ -180,6 +180,9 @@ func (s *State) startCanaryRound(svc *Service, start *api.StartCanaryRound) erro
 		if inTrial := start.Trial != "" || len(start.Sides) > 1; inTrial && svc.OpenRound(next.Run) == nil {
 			return reject(Conflict, "commit %s has no open round with that build", fleet.Short(start.Trial))
 		}
+		if c := svc.CommitByID(side.Commit); start.Trial == "" {
+			next.Run.Probe = c.GetProbe().GetBuild() == side.Build && buildOf(c) != side.Build
+		}
 		next.Run.LongBakeMs = svc.LongBakeFor(next.Run)
 		next.BakeMs = cmp.Or(next.Run.LongBakeMs, next.BakeMs)
 		round.Sides = append(round.Sides, next)
@@ -399,7 +402,7 @@ func (s *State) recordRound(svc *Service, round *api.CanaryRound, runs []*api.Ca
 				svc.Commits[i].Canary = run
 			}
 		}
-		if result := strings.ToLower(strings.TrimPrefix(run.Result.String(), "RESULT_")); run.Commit != "" && !run.Control {
+		if result := strings.ToLower(strings.TrimPrefix(run.Result.String(), "RESULT_")); run.Commit != "" && !run.Control && !run.Probe {
 			svc.announce(run.Id+"-"+result, &api.Notice{Type: "canary." + result, Commit: run.Commit, Canary: run})
 		}
 	}

@@ -220,6 +220,11 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 		return reject(NotFound, "build %s is not registered", fleet.Short(done.Build))
 	case done.ControlBuild != "" && svc.Build(done.ControlBuild) == nil:
 		return reject(NotFound, "build %s is not registered", fleet.Short(done.ControlBuild))
+	case strings.HasSuffix(done.Job, fleet.ProbeSuffix):
+		if _, wanted := svc.WantedJob(done.Job); wanted {
+			svc.finishProbe(c, builder, done, s.data.Now)
+		}
+		return nil
 	case ofRound:
 		if job, wanted := svc.WantedJob(done.Job); wanted {
 			s.finishRoundBuilds(svc, job, builder, done)
@@ -276,7 +281,7 @@ func (svc *Service) startAfresh(c *api.Commit) {
 	if svc.heldBack(c.Build) && svc.Barred(c.Build) == nil {
 		svc.forgetCanaryRuns(c.Build)
 	}
-	c.Results, c.Revert, c.Trial, c.PossibleFixes = nil, nil, nil, nil
+	c.Results, c.Revert, c.Trial, c.PossibleFixes, c.Probe = nil, nil, nil, nil, nil
 	svc.requeue(c)
 }
 
@@ -367,7 +372,9 @@ func (svc *Service) MustPush(e *judge.Entry) bool {
 
 // NeedsBuilder reports whether a builder may take a job.
 func (svc *Service) NeedsBuilder(job judge.Job) bool {
-	if job.Round == nil {
+	if job.IsProbe {
+		return job.Probed.Status == judge.Unbuilt
+	} else if job.Round == nil {
 		return svc.MayBuild(job.Commit)
 	}
 	lacksBuild := func(side *api.Round_Side) bool {
@@ -381,6 +388,8 @@ func (svc *Service) Job(id string) (job judge.Job, found bool) {
 	commit, ofRound := judge.CommitOf(id)
 	if e := svc.line.Entry(svc.CommitByID(commit)); ofRound {
 		job, found = e.RoundJob()
+	} else if strings.HasSuffix(id, fleet.ProbeSuffix) {
+		job, found = e.ProbeJob()
 	} else if e != nil {
 		job, found = e.Job(), true
 	}
@@ -411,6 +420,8 @@ func (svc *Service) BuildJob(job judge.Job) *api.ClaimCommitResponse {
 	if round := job.Round; round != nil {
 		claim.Tree, claim.Control, claim.ControlLeaveOut = round.Suspect.Tree, round.Control.Tree.Commit, changes(round.Control.Tree)
 		claim.PublishControl = round.OnHosts
+	} else if job.IsProbe {
+		svc.describeProbe(claim)
 	}
 	claim.Tree, claim.LeaveOut = proto.CloneOf(claim.Tree), changes(claim.Tree)
 	return claim
@@ -489,7 +500,7 @@ func (svc *Service) markShipped(r *api.Rollout) {
 		}
 		undone := c.RevertedWith != "" && svc.CommitByID(c.RevertedBy).GetSeq() <= r.ToSeq || slices.Contains(r.Release.Without, c.Id)
 		if c.Seq <= r.ToSeq && (!c.Dropped || c.Seq == r.ToSeq) && !c.Ignored && !undone && !contents.hasDroppedRevertOf(c) {
-			c.ShippedIn, c.Shipped, c.Hold = r.Id, r.Ending.Ended, nil
+			c.ShippedIn, c.Shipped, c.Hold, c.Probe = r.Id, r.Ending.Ended, nil, nil
 		}
 	}
 	svc.ShippedSeq = max(svc.ShippedSeq, r.ToSeq)

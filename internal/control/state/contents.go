@@ -56,6 +56,9 @@ func (svc *Service) originsOf(build string) (origins []*api.Release) {
 		}
 	}
 	for _, c := range slices.Backward(svc.Commits) {
+		if c.Probe != nil && c.Probe.Build == build {
+			origins = append(origins, &api.Release{Commit: c.Id, Without: svc.treeOn(c, c.ProbeBaseSeq, c.Probe.Without).Without})
+		}
 		if c.Storing == build {
 			origins = append(origins, &api.Release{Commit: c.Id, Without: c.Without})
 		}

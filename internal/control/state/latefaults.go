@@ -39,12 +39,35 @@ func (svc *Service) findLateFault() (fault lateFault) {
 	return fault
 }
 
-// needsLongRun reports whether a tree may have the late fault. One that lacks its suspect leaves that to the control of the suspect's round.
-func (svc *Service) needsLongRun(c *api.Commit, without []string) bool {
-	return svc.lateFault.bakeMs > 0 && c.ShippedIn == "" && !slices.ContainsFunc(without, func(id string) bool {
+func (svc *Service) findLateProbes() map[*api.Commit]int64 {
+	bakes := map[*api.Commit]int64{}
+	for _, c := range svc.Queue() {
+		isFailure := func(run *api.CanaryRun) bool { return run.Result == api.CanaryRun_RESULT_FAILED }
+		if c.Probe != nil && !Skipped(c) && slices.ContainsFunc(svc.runsOf[c.Probe.Build], isFailure) {
+			bakes[c] = svc.standing(c.Probe.Build, svc.nextDigest).LongBakeMs()
+		}
+	}
+	return bakes
+}
+
+// longBakeOf returns the bake of a tree that may have a late fault, or zero. One that lacks the fault's suspect leaves that to the control
+// of the suspect's round.
+func (svc *Service) longBakeOf(c *api.Commit, without []string) (ms int64) {
+	if c.ShippedIn != "" {
+		return 0
+	}
+	if svc.lateFault.bakeMs > 0 && !slices.ContainsFunc(without, func(id string) bool {
 		lacked := svc.CommitByID(id)
 		return lacked.GetTrial().GetLongBakeMs() > 0 && lacked.Seq <= svc.lateFault.upToSeq && !slices.Contains(svc.lateFault.without, id)
-	})
+	}) {
+		ms = svc.lateFault.bakeMs
+	}
+	for probed, bakeMs := range svc.lateProbes {
+		if probed.Seq <= c.Seq && !slices.Contains(without, probed.Id) {
+			ms = max(ms, bakeMs)
+		}
+	}
+	return ms
 }
 
 // LongBakeFor returns how long a canary run must bake, or zero if the service's bake will do.
@@ -55,10 +78,10 @@ func (svc *Service) LongBakeFor(run *api.CanaryRun) (ms int64) {
 				ms = max(ms, e.Trial.GetLongBakeMs())
 			}
 		}
-	} else if c := svc.CommitByID(run.Commit); c != nil && svc.needsLongRun(c, c.Without) {
-		ms = svc.lateFault.bakeMs
+	} else if c := svc.CommitByID(run.Commit); run.Probe {
+		ms = probeBakes * svc.Spec.Policy.BakeMs
 	} else if c != nil {
-		ms = svc.standing(run.Build, run.Settings).LongBakeMs()
+		ms = max(svc.longBakeOf(c, c.Without), svc.standing(run.Build, run.Settings).LongBakeMs())
 	}
 	if ms == 0 {
 		return 0

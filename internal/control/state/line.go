@@ -36,7 +36,7 @@ func (svc *Service) overtaken(c *api.Commit) bool {
 func (svc *Service) deriveLine() {
 	svc.next = svc.settingsWith(svc.waitingChanges())
 	svc.nextDigest = settingsDigest(svc.next)
-	svc.lateFault = svc.findLateFault()
+	svc.lateFault, svc.lateProbes, svc.usualBuildTime = svc.findLateFault(), svc.findLateProbes(), svc.timeBuilds()
 	svc.branch = svc.describeBranch()
 	review := judge.Judge(svc.branch)
 	svc.line, svc.agenda = review.Line, review.Agenda
@@ -52,6 +52,9 @@ func (svc *Service) describeBranch() *judge.Branch {
 		HasCanaries: svc.hasCanaries(), BuiltElsewhere: svc.BuildsElsewhere(), Outage: svc.Incident(api.Incident_KIND_PROGRAMS) != nil,
 		Evidence: svc.evidence, Find: svc.CommitByID, Live: svc.liveCommits(),
 		Before: func(c *api.Commit) string { return svc.Change(c).Before },
+	}
+	if svc.mayProbe() {
+		b.Probe = svc.probeEvidence
 	}
 	first := at(svc.window(), 0).GetSeq()
 	for _, c := range svc.Commits {

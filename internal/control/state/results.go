@@ -18,7 +18,7 @@ func (svc *Service) evidence(c *api.Commit, without []string, since int64) judge
 	if slices.Equal(without, c.Without) {
 		storing = c.Storing
 	}
-	if e.NeedsLongRun = svc.needsLongRun(c, without); build != "" || storing != "" {
+	if e.NeedsLongRun = svc.longBakeOf(c, without) > 0; build != "" || storing != "" {
 		var cleared int64
 		e.Canaries, cleared = svc.standingSince(cmp.Or(build, storing), svc.nextDigest, since, e.NeedsLongRun)
 		e.Bar, e.ClearedMs = svc.barOn(c, build), max(e.ClearedMs, cleared)

@@ -126,6 +126,9 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 		if round := e.Trial.GetOpen(); round != nil {
 			needed[round.Suspect.Build], needed[round.Control.Build] = true, true
 		}
+		if _, awaited := e.ProbeJob(); awaited {
+			needed[e.Probe.GetBuild()] = true
+		}
 		if i >= len(svc.line)-keptQueuedBuilds || svc.needed[e] {
 			for _, build := range svc.mayYetRun(e) {
 				needed[build] = true
@@ -173,7 +176,7 @@ func (s *State) awaitsCommit(svc *Service, b *api.Build) bool {
 		return false
 	}
 	for _, c := range slices.Backward(svc.Commits) {
-		if slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Build == b.Id }) {
+		if c.Probe.GetBuild() == b.Id || slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Build == b.Id }) {
 			return false
 		}
 	}

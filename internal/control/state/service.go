@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -38,6 +39,9 @@ type Service struct {
 	line       judge.Line
 	agenda     []judge.Job
 	lateFault  lateFault
+	// lateProbes has, for each waiting commit whose probe has failed after its start, the bake that would show that.
+	lateProbes     map[*api.Commit]int64
+	usualBuildTime time.Duration
 	// needed has the entries without whose builds the train or the search cannot go on.
 	needed    map[*judge.Entry]bool
 	reversals []reversal

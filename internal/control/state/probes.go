@@ -1,0 +1,110 @@
+package state
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file keeps the record of probes. judge/probes.go says what they are for.
+
+// A commit has a probe if builds take slowBuild or longer, busyCommits have come in the time of one, and there are leastProbeGroups of canaries.
+const (
+	slowBuild        = 2 * time.Minute
+	busyCommits      = 24
+	leastProbeGroups = 4
+	// probeBakes is the length of a probe's run. No train waits for it, so it can also catch what would fail only a second wave.
+	probeBakes = 2
+	// maxProbeReach is the most commits that a builder takes out for one.
+	maxProbeReach = 400
+	// timedBuilds is how many of the latest builds say how long one takes.
+	timedBuilds = 9
+)
+
+// UsualBuildTime returns the median time of the latest builds, or zero if there has been none.
+func (svc *Service) UsualBuildTime() time.Duration { return svc.usualBuildTime }
+
+func (svc *Service) timeBuilds() time.Duration {
+	var tookMs []int64
+	for _, c := range slices.Backward(svc.Commits) {
+		for _, r := range c.Results {
+			if r.Build != "" {
+				tookMs = append(tookMs, r.TookMs)
+			}
+		}
+		if len(tookMs) >= timedBuilds {
+			break
+		}
+	}
+	if slices.Sort(tookMs); len(tookMs) == 0 {
+		return 0
+	}
+	return fleet.Millis(tookMs[len(tookMs)/2])
+}
+
+func (svc *Service) mayProbe() bool {
+	return svc.usualBuildTime >= slowBuild && len(svc.CanaryGroups) >= leastProbeGroups && fleet.HoldsCommits(svc.Spec.Source) &&
+		svc.Stable() != nil && svc.FrozenBecause == ""
+}
+
+// probeEvidence is evidence for a commit's probe. It reports false if there is to be none, or if none can show anything.
+func (svc *Service) probeEvidence(c *api.Commit) (e judge.Evidence, wanted bool) {
+	switch r := c.Probe; {
+	case r == nil:
+		if c.Seq <= busyCommits || svc.Commit(c.Seq-busyCommits) == nil || c.Seq > svc.ShippedSeq+maxProbeReach {
+			return e, false
+		}
+		return e, fleet.Millis(c.Seen.FleetMs-svc.Commit(c.Seq-busyCommits).Seen.FleetMs) < svc.usualBuildTime
+	case r.Conflicts || c.ProbeBaseSeq < svc.FloorSeq || c.ProbeBaseSeq > svc.ShippedSeq: // Its base may have been rolled back.
+		return e, false
+	case r.Failure != "":
+		return judge.Evidence{Status: judge.BuildFailed}, true
+	}
+	switch e.Canaries = svc.standing(c.Probe.Build, svc.nextDigest); {
+	case len(e.Canaries.Failures) > 0:
+		e.Status = judge.Failed
+	case e.Canaries.PassedIn():
+		e.Status = judge.Passed
+	case svc.Build(c.Probe.Build) == nil || svc.Barred(c.Probe.Build) != nil:
+		return judge.Evidence{}, false
+	default:
+		e.Status = judge.Untried
+	}
+	return e, true
+}
+
+// treeOn returns the tree that has a commit alone on an earlier position, less some commits.
+func (svc *Service) treeOn(c *api.Commit, baseSeq uint64, without []string) *api.Tree {
+	tree := &api.Tree{Commit: c.Id}
+	for _, other := range svc.Commits {
+		if other.Seq < c.Seq && !other.Dropped && !other.Ignored && (other.Seq > baseSeq || slices.Contains(without, other.Id)) {
+			tree.Without = append(tree.Without, other.Id)
+		}
+	}
+	return tree
+}
+
+// describeProbe turns the claim on a commit into one on its probe.
+func (svc *Service) describeProbe(claim *api.ClaimCommitResponse) {
+	claim.Tree = svc.treeOn(claim.Commit, svc.ShippedSeq, svc.Stable().Without)
+	claim.Commit.Rebuilds = math.MaxUint32 - 1 // Its upload must not pass for an attempt at the commit's own tree.
+}
+
+func (svc *Service) finishProbe(c *api.Commit, builder string, done *api.FinishCommitRequest, now *api.Stamp) {
+	without, base := done.Without, c.Seq-1
+	for ; base > 0 && svc.Commit(base) != nil; base-- {
+		if other := svc.Commit(base); len(without) > 0 && other.Id == without[len(without)-1] {
+			without = without[:len(without)-1]
+		} else if !other.Dropped && !other.Ignored {
+			break
+		}
+	}
+	c.ProbeBaseSeq, c.Probe = base, &api.BuildResult{
+		Without: slices.Clone(without), Builder: builder, Ended: now, TookMs: done.TookMs, Build: done.Build,
+		Failure: fleet.Clip(done.Failure, maxSubjectBytes), Conflicts: done.Conflicts,
+	}
+}
