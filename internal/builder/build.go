@@ -58,6 +58,10 @@ func attemptNumber(job *api.ClaimCommitResponse) uint32 { return job.Commit.Rebu
 func (b *builder) work(ctx context.Context) {
 	failures := retryLog{log: b.log, what: "asking for a commit to build"}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
+		if b.disk.hangs() {
+			pause = idleGap
+			continue
+		}
 		b.claiming.Lock()
 		claim, err := call(ctx, b.controllers.ClaimCommit, b.branches())
 		b.claiming.Unlock()
@@ -127,7 +131,9 @@ func (b *builder) runClaim(ctx context.Context, job *api.ClaimCommitResponse) (*
 	defer stop(nil)
 	background.Go(func() {
 		for wait.Sleep(building, extendEvery) {
-			if b.hasLost(building, claim) {
+			if b.disk.start(b.dir); b.disk.hangs() {
+				stop(fmt.Errorf("the disk under %s has not answered for %v", b.dir, diskPatience))
+			} else if b.hasLost(building, claim) {
 				stop(errClaimLost)
 			}
 		}
@@ -350,7 +356,7 @@ func (a attempt) makeOutputInSlot(ctx context.Context) (output *artifact.Source,
 	}
 	check := func(built *artifact.Source) error {
 		// The output may itself have placeholders, which hashing has opened.
-		if err := cmp.Or(placeholders.check(), placeholders.checkCopies(built)); err != nil {
+		if err := cmp.Or(placeholders.check(), placeholders.checkCopies(built), placeholders.checkEmptyFolders(built)); err != nil {
 			return err
 		}
 		return a.runVerifyCommand(ctx, built)

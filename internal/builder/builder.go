@@ -83,6 +83,7 @@ type builder struct {
 	users       *buildUsers // nil if builds run as the builder
 	counters    counters
 	slots       slots
+	disk        diskCheck
 	// rewindAfter replaces the constant in tests.
 	rewindAfter time.Duration
 	// claiming lets one job at a time ask for a commit. Commits that arrive together then go to different builders, and

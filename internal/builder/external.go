@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -29,6 +30,12 @@ const lfsPointerStart = "version https://git-lfs.github.com/spec/"
 // maxPointerBytes is the limit that the specification sets.
 const maxPointerBytes = 1024
 
+// These bound the search for submodules inside submodules.
+const (
+	maxSubmoduleDepth  = 4
+	maxGitmodulesBytes = 64 << 10
+)
+
 // An externalFile is a submodule, or else a file of Git LFS.
 type externalFile struct {
 	path      string
@@ -36,6 +43,8 @@ type externalFile struct {
 	pointer   string // what a file of Git LFS has in the checkout
 	// twins are the paths of ordinary files with the same contents, such as a test's fixture.
 	twins []string
+	// covered is source.paths.
+	covered fleet.Paths
 }
 
 // externalFiles lists the placeholders in a new checkout that a service's paths cover.
@@ -64,7 +73,7 @@ func (c checkout) externalFiles(ctx context.Context, paths []string) (files []ex
 		switch submodule := mode == submoduleMode; {
 		case !found:
 		case (submodule && covered.CoversSubmodule(path)) || (inLFS[path] && covered.Covers(path)):
-			files, objects[path] = append(files, externalFile{path: path, submodule: submodule}), object
+			files, objects[path] = append(files, externalFile{path: path, submodule: submodule, covered: covered}), object
 		case len(names) > 0 && !inLFS[path] && covered.Covers(path):
 			ordinary[object] = append(ordinary[object], path)
 		}
@@ -176,6 +185,62 @@ func (p placeholders) checkCopies(output *artifact.Source) error {
 		offset += f.Size
 	}
 	return doubt
+}
+
+// submodulePath matches a line of .gitmodules.
+var submodulePath = regexp.MustCompile(`(?m)^\s*path\s*=\s*"?(.+?)"?\s*$`)
+
+// checkEmptyFolders fails the commit if its output has an empty folder at the path of an unfetched submodule. Git can make one without
+// opening the placeholder, and those inside a fetched submodule are not watched.
+func (p placeholders) checkEmptyFolders(output *artifact.Source) error {
+	root, err := os.OpenRoot(p.dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	var unfetched []externalFile
+	for _, file := range p.files {
+		unfetched = append(unfetched, file.unfetchedSubmodules(root, maxSubmoduleDepth)...)
+	}
+	if len(unfetched) == 0 {
+		return nil
+	}
+	filled := map[string]bool{}
+	for _, f := range output.Manifest.Files {
+		filled[filepath.Dir(f.Path)] = true
+	}
+	for _, f := range output.Manifest.Files {
+		for _, file := range unfetched {
+			if f.Kind == artifact.Folder && !filled[f.Path] && strings.HasSuffix("/"+f.Path, "/"+file.path) {
+				return file.failure()
+			}
+		}
+	}
+	return nil
+}
+
+// unfetchedSubmodules returns a submodule if it is empty, and otherwise those inside it that are.
+func (e externalFile) unfetchedSubmodules(root *os.Root, depth int) (unfetched []externalFile) {
+	if !e.submodule || depth == 0 {
+		return nil
+	} else if e.isPlaceholder(root) {
+		return []externalFile{e}
+	}
+	list := filepath.Join(e.path, ".gitmodules")
+	if info, err := root.Lstat(list); err != nil || !info.Mode().IsRegular() || info.Size() > maxGitmodulesBytes {
+		return nil
+	}
+	text, _ := root.ReadFile(list)
+	seen := map[string]bool{}
+	for _, match := range submodulePath.FindAllStringSubmatch(string(text), -1) {
+		inner := externalFile{path: filepath.Join(e.path, match[1]), submodule: true, covered: e.covered}
+		info, err := root.Lstat(inner.path)
+		if err == nil && info.IsDir() && !seen[inner.path] && strings.HasPrefix(inner.path, e.path+"/") && e.covered.CoversSubmodule(inner.path) {
+			unfetched = append(unfetched, inner.unfetchedSubmodules(root, depth-1)...)
+		}
+		seen[inner.path] = true
+	}
+	return unfetched
 }
 
 // twinExplains reports whether a file of the output, which has the pointer's text, may be a copy of a twin. The paths tell. Where they

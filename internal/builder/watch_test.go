@@ -203,6 +203,7 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 	w.git("update-index", "--add", "--cacheinfo", "160000,"+strings.Repeat("1", 40)+",lib")
 	const (
 		pack           = "tar czf packed.tgz lib model.bin; echo done > out"
+		nested         = "mkdir out lib/inner; echo 'path = inner' > lib/.gitmodules; cp -r lib out"
 		pointer, empty = `blamed: "model.bin" is a pointer of Git LFS`, `blamed: "lib" is an empty submodule`
 	)
 	for _, step := range []struct{ script, paths, want string }{
@@ -214,6 +215,9 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 		{"echo done > model.bin; gzip -c model.bin > packed; mv packed model.bin; echo done > out", "", "built: done"},
 		{pack, "!lib !*.bin", "built: done"},
 		{"touch lib/file; mv model.bin out", "", pointer},
+		{"mkdir out; git archive HEAD lib old.bin | tar -x -C out", "", empty},
+		{nested, "", `blamed: "lib/inner" is an empty submodule`},
+		{nested, "!lib/inner", "built"},
 		{"ln model.bin out", "", pointer},
 		{"mkdir out; echo done > out/file; mv lib out", "", empty},
 		{"gzip model.bin; mv model.bin.gz out", "", pointer},

@@ -113,3 +113,14 @@ func TestABuildIsNotTriedAgainWithoutTheHostThatFellSilentOnIt(t *testing.T) {
 	}
 	r.shipEach("next")
 }
+
+func TestNoCommitPassesAGateWhileTheHeadIsInDoubt(t *testing.T) {
+	r := newGateRig(t, &api.RolloutStage{SoakMs: 30_000})
+	r.bringToLastGate("mistake")
+	r.observe(&api.ObserveCommitsRequest{After: "mistake", Doubted: true})
+	if r.runFor(2 * time.Minute); !r.stagesRun("mistake", "mistake", "base") {
+		t.Fatal("it has gone on")
+	}
+	r.readBranch(0)
+	r.awaitStages("mistake", "mistake", "mistake")
+}

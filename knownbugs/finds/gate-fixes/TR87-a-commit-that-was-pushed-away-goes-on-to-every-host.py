@@ -1,5 +1,5 @@
-"""A commit is in its first wave when a force push takes it off the branch. `status` says that the fleet stays as it is, while the
-commit goes on to every host, and stays. The control pushes a commit on top."""
+"""A commit is in its first wave when a force push takes it off the branch. `status` says that the repository no longer shows it, while
+the commit goes on to every host, and stays. The control has no force push."""
 from trainlib import *
 
 
@@ -8,14 +8,13 @@ def scenario():
     apply(service(rollout={'waves': [33, 100], 'bake': '45s'}))
     bad = land('harmful', harm=1)
     need(until(lambda: ever(lambda files: 'harm' in files), 30), 'no wave opened')
-    git('reset', '-q', '--hard', 'HEAD~')
-    if CONTROL:
-        commit('on top')
+    if not CONTROL:
+        git('reset', '-q', '--hard', 'HEAD~')
     push(), time.sleep(5)
     said = ' '.join(show('status', 'web', lines=30)[1].split())
     spread = all_serve('harm', 55)
     tell(bad)
-    return bool(spread) and 'stays as it is' in said
+    return bool(spread) and 'in place of' in said
 
 
 main(scenario)

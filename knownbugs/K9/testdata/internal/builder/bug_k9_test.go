@@ -1,0 +1,22 @@
+package builder
+
+import (
+	"testing"
+)
+
+func TestBugK9AReplicaThatLagsForLongBringsADroppedCommitBack(t *testing.T) {
+	w := newRevertWorld(t)
+	b, watching := w.builder(Config{}), &watcher{}
+	first, rewound := w.report().Id, w.replica()
+	w.change("b.txt", "mistake")
+	lagging := w.replica()
+	w.pollAt(lagging, b, watching)
+	for _, server := range []string{rewound, lagging} {
+		w.pollAt(server, b, watching)
+		watching.doubt.lasted = rewindAfter
+		w.pollAt(server, b, watching)
+	}
+	if w.head() != first {
+		t.Error("the dropped commit is back")
+	}
+}
