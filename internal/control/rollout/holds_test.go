@@ -23,6 +23,8 @@ type world struct {
 	// needs has, for some commits, an earlier one without which git cannot apply it.
 	needs    map[string]string
 	reverted []string
+	// buildTookMs is what the builder reports.
+	buildTookMs int64
 	// watch is called at every step.
 	watch func()
 }
@@ -95,7 +97,7 @@ func (w *world) build() {
 		w.trees[build] = t
 		return build, ""
 	}
-	done, wanted := &api.FinishCommitRequest{}, w.treeAt(job.Tree.Commit, job.LeaveOut)
+	done, wanted := &api.FinishCommitRequest{TookMs: w.buildTookMs}, w.treeAt(job.Tree.Commit, job.LeaveOut)
 	if needed := w.needs[job.Tree.Commit]; needed != "" && slices.Contains(job.Tree.Without, needed) {
 		done.Conflicts, done.ConflictsWith = true, []string{needed}
 	} else if done.Build, done.Failure = make(wanted); job.Control != "" {
