@@ -31,6 +31,7 @@ day and a 10 GB program.
 | [old-entries](old-entries.md) | Applying each entry by the rules of the version that wrote it. |
 | [one-judge](one-judge.md) | Accusing a commit only after a trial, recognising an incident, and deriving all blame from results. |
 | [holding-commits](holding-commits.md) | Shipping around a failing commit at once, and reverting it only on lasting evidence. It replaces most rules of the entry above. |
+| [thirty-minutes](thirty-minutes.md) | Finding each fault in one build when builds take minutes, and faults that outlast a bake. |
 | [holding-commits-second-reading](holding-commits-second-reading.md) | Which checkers that change had loosened, and the wrong answers that orders and force pushes got out of it. |
 | [forges](forges.md) | Statuses as a reconciliation within a budget of calls, one pull request for each revert, and a token that goes to one site. |
 | [builds-from-elsewhere](builds-from-elsewhere.md) | Taking each commit's build from a team's own CI, in any order or never. |

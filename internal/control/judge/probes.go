@@ -25,7 +25,7 @@ func (w *walk) readProbes() {
 		case !e.Waits:
 		case e.InOrder || e.MayHaveLiveChange || e.Stopped:
 			return
-		case e.Out || e.OnTrial || e.AwaitsRevert != "" || e.Trial != nil || w.Live(e.Commit) || len(e.DependsOn)+len(e.Reverts) > 0:
+		case e.Out || e.OnTrial || e.AwaitsRevert != "" || e.Trial.GetFreed() != nil || w.Live(e.Commit) || len(e.DependsOn)+len(e.Reverts) > 0:
 		default:
 			e.Probed, e.HasProbe = w.Probe(e.Commit)
 		}
