@@ -197,7 +197,7 @@ func PinSecrets(service *api.Service, versions []*api.Secret) error {
 		case secret.ForgeUrl != "" || SendsToSite(service, ref.Name):
 			return fmt.Errorf("secret %s is a forge's token or a comparison's, which no program may have", ref.Name)
 		case secret.Binary && !ref.AsFile:
-			return fmt.Errorf("secret %s is not text, so it cannot be a variable's value: use secret_file", ref.Name)
+			return fmt.Errorf("secret %s is not text, so it cannot be a variable's value: use secret_file, or save it as UTF-8 without a byte order mark", ref.Name)
 		}
 		ref.Version, ref.Id = secret.Version, secret.Id
 	}

@@ -51,7 +51,7 @@ func checkSiteSecrets(service *api.Service, versions []*api.Secret) error {
 		case secret == nil:
 			return fmt.Errorf("%[1]s has no secret called %[2]s: first run `fleetwave secret set %[1]s %[2]s`", service.Name, use.Name)
 		case secret.Binary:
-			return fmt.Errorf("secret %s is not text, so it cannot be sent to %s", use.Name, use.Site)
+			return fmt.Errorf("secret %s is not text, so it cannot be sent to %s: save it as UTF-8 without a byte order mark", use.Name, use.Site)
 		case sites[use.Name] != use.Site:
 			return fmt.Errorf("secret %s is the token for %s, and is sent nowhere else: set a secret of another name for %s",
 				use.Name, sites[use.Name], use.Site)

@@ -21,13 +21,13 @@ import (
 
 // SetSecret encrypts the value before it is proposed, so that no log, snapshot or backup has it in the clear.
 func (c control) SetSecret(ctx context.Context, req *api.SetSecretRequest) (*api.SetSecretResponse, error) {
-	if len(req.Value) == 0 || len(req.Value) > fleet.MaxSecretBytes {
+	if len(bytes.TrimRight(req.Value, "\r\n")) == 0 || len(req.Value) > fleet.MaxSecretBytes {
 		return nil, wire.Refusal(connect.CodeInvalidArgument,
-			fmt.Errorf("a secret's value must have between 1 and %d bytes", fleet.MaxSecretBytes))
+			fmt.Errorf("a secret's value must have between 1 and %d bytes, besides the end of its line", fleet.MaxSecretBytes))
 	}
 	command := func(s seed) *api.Command {
 		secret := &api.Secret{
-			Service: req.Service, Name: req.Name, Id: secretID(s, req), Binary: !utf8.Valid(req.Value) || bytes.ContainsRune(req.Value, 0),
+			Service: req.Service, Name: req.Name, Id: secretID(s, req), Binary: !isPlainText(req.Value),
 		}
 		c.Identity.Authority().EncryptSecret(secret, req.Value)
 		return &api.Command{Key: req.Key, RollOut: req.RollOut, Receipt: &api.OrderReceipt{Salt: s.salt}, Kind: &api.Command_SetSecret{SetSecret: secret}}
@@ -107,4 +107,8 @@ func (t *term) comparisonSecrets(request *rollout.Analysis) map[string]string {
 		}
 	}
 	return values
+}
+
+func isPlainText(value []byte) bool {
+	return utf8.Valid(value) && !bytes.ContainsRune(value, 0) && !bytes.HasPrefix(value, []byte("\ufeff"))
 }
