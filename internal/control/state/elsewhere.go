@@ -51,14 +51,16 @@ func (svc *Service) publishedFor(c *api.Commit) string {
 	return svc.attemptsAt(c, nil, 0).Settled.GetBuild()
 }
 
-// followsUnpublished reports whether the last commit that counts before an ignored one is waiting for a build.
-func (svc *Service) followsUnpublished(ignored *api.Commit) bool {
+// unpublishedBefore returns the last commit that counts before an ignored one, if that is waiting for a build.
+func (svc *Service) unpublishedBefore(ignored *api.Commit) *api.Commit {
 	for _, e := range slices.Backward(svc.line) {
-		if e.Seq < ignored.Seq {
-			return e.Waits && len(e.Results) == 0
+		if e.Seq < ignored.Seq && e.Waits && len(e.Results) == 0 {
+			return e.Commit
+		} else if e.Seq < ignored.Seq {
+			break
 		}
 	}
-	return false
+	return nil
 }
 
 // publishedForDropped returns, by id, what CI has reported of the commits that a force push has dropped. If one comes back, CI will not
@@ -89,8 +91,12 @@ func (s *State) publish(svc *Service, by string, req *api.PublishRequest) error 
 	case req.Build != "" && req.Build == svc.publishedFor(c):
 		return nil
 	}
-	if c.Ignored && req.Build != "" && svc.followsUnpublished(c) {
-		c.Ignored = false // CI may build only the tip of each push.
+	if earlier := svc.unpublishedBefore(c); c.Ignored && earlier != nil { // CI may build only the tip of each push.
+		if req.Build != "" {
+			c.Ignored = false
+		} else {
+			c = earlier // The files that count are the same in both.
+		}
 	}
 	c.Results = []*api.BuildResult{{
 		Builder: by, Ended: s.data.Now, TookMs: s.data.Now.FleetMs - c.Seen.FleetMs, Build: req.Build, Failure: fleet.Clip(req.Failure, maxFailureBytes),

@@ -145,3 +145,14 @@ func TestAnIgnoredTipCarriesNoCommitThatCIHasFailed(t *testing.T) {
 		t.Error("it may ship")
 	}
 }
+
+func TestThePublishedFailureOfAnIgnoredTipCountsForTheCommitsBeforeIt(t *testing.T) {
+	l := New(t, 3, nil)
+	editSource(l, func(src *api.Source) { src.BuildCommand, src.Output = "", "" })
+	l.Merge("bad")
+	observe(l, &api.Commit{Id: "news", Ignored: true})
+	l.Must(&api.Command{Kind: &api.Command_Publish{Publish: &api.PublishRequest{Commit: "news", Failure: "the tests fail"}}})
+	if len(l.Svc().CommitByID("bad").Results) == 0 || len(l.Svc().CommitByID("news").Results) > 0 {
+		t.Errorf("the commits are %v", l.Svc().Commits)
+	}
+}
