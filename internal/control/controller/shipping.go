@@ -51,7 +51,7 @@ func (t *term) checkCopiesInReach(ctx context.Context, cmd *api.Command) error {
 	})
 	if errors.Is(err, errNotDurable) && only != nil {
 		return &state.Rejection{Kind: state.Conflict, Message: fmt.Sprintf(
-			"%s may have the only copy of build %s of %s, since the other stores that had it are out of reach: bring one back first",
+			"%s may have the only copy of build %s of %s, since no other store in reach has it: bring one back or, if a restore has forgotten that service, apply its file",
 			name, fleet.Short(only.Id), only.Service)}
 	}
 	return err

@@ -165,7 +165,19 @@ func (s *stores) InSomeStore(build string) bool {
 }
 
 // OnlyCopyInReach returns a build of a store's whose other copies count only on the last word of stores that are gone, or nil.
+// That includes the builds of services which a restore has forgotten.
 func (s *stores) OnlyCopyInReach(store string, services []*state.Service) *api.Build {
+	keptElsewhere := map[string]bool{}
+	for other, builds := range s.forgotten {
+		for _, b := range builds {
+			keptElsewhere[b.Id] = keptElsewhere[b.Id] || other != store
+		}
+	}
+	for _, b := range s.forgotten[store] {
+		if !keptElsewhere[b.Id] && !slices.ContainsFunc(services, func(svc *state.Service) bool { return svc.Name() == b.Service }) {
+			return b
+		}
+	}
 	for _, svc := range services {
 		for _, b := range svc.Builds {
 			elsewhere := slices.ContainsFunc(b.Stores, func(other string) bool { return other != store && s.inventories[other][b.Id] })

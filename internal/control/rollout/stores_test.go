@@ -162,3 +162,14 @@ func TestTheLastWordOfAStoreThatIsGoneLetsNoOtherRetire(t *testing.T) {
 		t.Error("one of two holders may not go")
 	}
 }
+
+func TestTheLastHolderOfAForgottenServicesBuildMayNotRetire(t *testing.T) {
+	r := newRig(t, 3, nil)
+	keeps := &api.Inventory{Forgotten: []*api.Build{{Id: "lost", Service: "web"}}}
+	if r.leader.Inventory("store-a", keeps); r.leader.OnlyCopyInReach("store-a", r.Services()) == nil {
+		t.Error("the last holder may go")
+	}
+	if r.leader.Inventory("store-b", keeps); r.leader.OnlyCopyInReach("store-a", r.Services()) != nil {
+		t.Error("one of two holders may not go")
+	}
+}

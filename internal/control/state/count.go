@@ -55,6 +55,13 @@ func encodeIfAny(hosts *roaring.Bitmap) []byte {
 	return fleet.EncodeHosts(hosts)
 }
 
+// wasRelabelled reports whether an operator has changed a host's labels. Of the orders of 0.2.0 there is only the audit record.
+func (s *State) wasRelabelled(n *api.Node) bool {
+	return n.LabelsVersion > 0 || slices.ContainsFunc(s.data.Audit, func(r *api.AuditRecord) bool {
+		return strings.HasPrefix(r.What, "changed the labels of "+n.Name+" from ")
+	})
+}
+
 const labelsWereLost = "its certificate has them, from an order that has been lost"
 
 // relabel changes a host's labels. The controllers go by these from now on, whatever its certificate says.

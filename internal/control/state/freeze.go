@@ -26,6 +26,8 @@ func withReason(reasons, reason string) string {
 func (svc *Service) addFreeze(operator, reason string) {
 	if svc.FrozenBecause == "" {
 		svc.FrozenBy = nil
+	} else if name, _, _ := strings.Cut(svc.FrozenBecause, ": "); svc.FrozenBy == nil && !strings.Contains(name, " ") {
+		svc.FrozenBy = []string{name} // A freeze that 0.3.0 recorded names its operator only there.
 	}
 	svc.FrozenBecause, svc.DespiteFreezeSequence = withReason(svc.FrozenBecause, reason), 0
 	if svc.Loss != nil {

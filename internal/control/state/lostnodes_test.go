@@ -42,3 +42,23 @@ func TestARolloutInTheBackupKeepsNoHostFromItsLaterLabels(t *testing.T) {
 		t.Errorf("its labels are %v", l.Node("h1").Labels)
 	}
 }
+
+func TestAFreezeThatTheLastReleaseRecordedIsNotEndedWithAnothers(t *testing.T) {
+	l := New(t, 1, nil)
+	l.Svc().FrozenBecause = "ann: a migration is running"
+	l.Must(&api.Command{By: "bob", Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "for a moment"}}})
+	if l.Do(&api.Command{By: "bob", Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}}).Err == nil {
+		t.Error("both have ended")
+	}
+}
+
+func TestEnrollingAgainUndoesNoLabelsThatLackAVersion(t *testing.T) {
+	l := New(t, 1, nil)
+	order := change("h1", api.ChangeNodeRequest_ACTION_LABEL)
+	order.GetChangeNode().SetLabels = map[string]string{"tier": "db"}
+	l.Must(order)
+	l.Node("h1").LabelsVersion = 0 // as 0.2.0 left it
+	if _, err := enrolWith(l, &api.Token{Role: api.Role_ROLE_HOST}, &api.Node{Name: "h1", Region: "a", Address: "h1:1", PublicKey: Hash("new")}); err == nil {
+		t.Error("it has lost its labels")
+	}
+}

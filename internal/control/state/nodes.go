@@ -117,8 +117,7 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 		return nil, reject(Conflict, "the fleet has used all %d host numbers", fleet.MaxHostNumber)
 	}
 	if n.Role == api.Role_ROLE_HOST && !bytes.Equal(old.GetPublicKey(), n.PublicKey) {
-		relabelled := old.GetLabelsVersion() > 0 && !old.Retired
-		if relabelled && !maps.Equal(old.Labels, n.Labels) {
+		if old != nil && !old.Retired && !maps.Equal(old.Labels, n.Labels) && s.wasRelabelled(old) {
 			return nil, reject(Conflict, "an operator has given %s the labels {%s}, and it asks for {%s}: correct its --label flags, "+
 				"or first change those on record with `fleetwave hosts label`", n.Name, describeLabels(old.Labels), describeLabels(n.Labels))
 		}

@@ -1,0 +1,13 @@
+# OP45. A thaw ended a freeze from before the upgrade
+
+**Found by** a tester (a model), in "operations-3".
+
+**How it showed.** A second operator froze and thawed, and so ended the first one's freeze.
+
+**Cause.** 0.3.0 named the operator only at the start of the reason.
+
+**Fix.** The next freeze takes the name from there.
+
+**Cost.** None.
+
+**Test.** `TestAFreezeThatTheLastReleaseRecordedIsNotEndedWithAnothers`.
