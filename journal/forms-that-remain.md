@@ -7,12 +7,9 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | OP20 | An installed agent of 0.3.0 starts a program on empty folders once. |
 | K1 | systemd still forces a reboot after 30 minutes. |
 | K9 | A dropped tip that was never live returns if every builder sees it for 30 s. |
-| K11 | A new leader forgets a comparison's single bad result. A command that crashes counts as having no data. |
-| K16 | A misspelt pattern, such as `*.pyy`, goes unseen. |
+| K11 | A command that breaks with an exit status from 2 to 125 counts as having no data. |
 | K17 | A command, or a rule whose name shows no range, may look back for over 15 minutes. |
 | K18 | A binary client that names waves must state its bake. |
-| CN71 | A rollout that has begun goes on while its commit is in doubt. |
-| CO86 | A live commit that is both rebased and reworded can be held. |
 | CO24 | Controllers still trust their own clocks. |
 | K33 | Keys that an old identity folder lists can still order a restore. |
 | X120 | With round trips of over 10 s there is no leader. The fix was tested only in virtual time. |

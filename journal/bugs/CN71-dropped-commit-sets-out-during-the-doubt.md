@@ -21,3 +21,7 @@ A lagging replica delays commits. There are three new protobuf fields, which old
 ## Test
 
 `TestNoCommitSetsOutWhileTheHeadIsInDoubt` in internal/control/rollout.
+
+## Later
+
+A rollout that had begun went on, and so did later stages. Both now wait: see [TR87](TR87-a-dropped-commit-goes-on-to-every-host.md).

@@ -21,3 +21,8 @@ None.
 ## Test
 
 `TestTheMachinesLFSFilterStaysOutOfACheckout` in internal/builder. The script still shows the rest.
+
+## Later
+
+The LFS form is fixed. If a build reads a pointer before it writes there, and git-lfs has not run, the file in that place must have the pointer's hash. The cost: a build that reads the pointer, fetches the file by other means and then changes it in place is refused. Test: `TestAPlaceholderNeverShipsInPlaceOfItsFiles`.
+The submodule's form remains, for the reason above: `knownbugs/run CN74`.

@@ -14,3 +14,7 @@ Still open: a host that dies in a rollout which then times out is ignored in tha
 **Cost.** A release in whose soak a host of a small stage dies waits for an exclusion, or for the next release.
 
 **Test.** `TestIgnoringAHostThatFellSilentInASoakOpensNoGate`.
+
+## Later
+
+The retry is fixed too. The state keeps the hosts of a rollout that stopped before its last wave, and the train does not take that build again while too many of those are ignored. The cost: a sound commit whose first host dies by chance waits for the next commit, an exclusion or that host. A newer commit still goes without the host, as the rule asks. Test: `TestABuildIsNotTriedAgainWithoutTheHostThatFellSilentOnIt`.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `TestHoldingARebasedLiveCommitTakesItOffNoHost` in internal/control/state.
+
+## Later
+
+If a force push drops a live commit that no new one can be matched with, all of its commits are now marked. Holding any of those makes the later ones wait. Test: `TestHoldingARewordedLiveCommitTakesItOffNoHost`.

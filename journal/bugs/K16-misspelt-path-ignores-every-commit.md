@@ -26,3 +26,7 @@ One call of git for each entry, in a poll that ends with an ignored commit. An e
 ## Test
 
 `TestAnIgnoredCommitNamesAMisspeltPath` in internal/builder.
+
+## Later
+
+A pattern that matches no file is reported too. That costs a listing of the tree, in a poll that ends with an ignored commit.

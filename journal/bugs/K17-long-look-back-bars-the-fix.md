@@ -21,3 +21,7 @@ Such files need `looks_back` when they are next applied.
 ## Test
 
 `TestARangeInTheNameOfARuleCounts` in internal/fleet.
+
+## Later
+
+`knownbugs/run K17` shows what remains.

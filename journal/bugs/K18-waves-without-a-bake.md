@@ -21,3 +21,7 @@ A JSON client that wants none must say `"bakeMs": 0`.
 ## Test
 
 `TestWavesGetABakeUnlessOneIsStated` in internal/transport/wire.
+
+## Later
+
+`knownbugs/run K18` shows what remains.

@@ -21,3 +21,7 @@ Pushing a dropped tip again takes 30 s.
 ## Test
 
 `TestADroppedTipReturnsOnlyOnceItHasLasted` in internal/builder.
+
+## Later
+
+`knownbugs/run K9` shows what remains.

@@ -1,6 +1,6 @@
 # X122. A sound commit waits behind a build that never gets ready
 
-Open. It breaks B1 and D34 of [the promises](../../check/PROMISED.md).
+It broke B1 and D34 of [the promises](../../check/PROMISED.md).
 
 ## How it showed
 
@@ -13,7 +13,7 @@ With eight minutes, and a sound build that needs seven to start, it takes 40, wh
 A service has one rollout at a time, and only `start_timeout` shows that a program will never be ready. The first host takes one timeout. The second takes another, and a third for the
 second look that came with [T3](T3-one-failure-on-two-hosts.md). Until [X123](X123-no-verdict-on-a-build-that-never-gets-ready.md) was fixed, the rollout stalled before the third, and the two cases above took 22 and 32 minutes.
 
-## Why it is open
+## Why it stayed open at first
 
 These were considered, and none was built.
 
@@ -23,6 +23,11 @@ These were considered, and none was built.
 
 A first wave of two hosts saves one timeout.
 
+## Fix
+
+The third, but only after ten minutes. If a train's first wave has been open so long, the build has failed on a host and been healthy on none, and a later commit is ready, the rollout stalls and that commit goes.
+With the default timeout the verdict comes long before. With a long one, such a build may now get no verdict.
+
 ## Tests
 
-`knownbugs/run X122`, in virtual time.
+`TestABuildThatNeverGetsReadyMakesNoSoundCommitLate` in internal/lab/sim.
