@@ -75,6 +75,20 @@ func sameProject(a, b *api.Forge) bool {
 	return a.GetUrl() == b.GetUrl() && a.GetProject() == b.GetProject()
 }
 
+// checkLeavesNoPullRequest refuses a file after which nobody would look after a revert that may yet be merged. A forge that is
+// in trouble may be left, since it may have moved.
+func (svc *Service) checkLeavesNoPullRequest(spec *api.Service) error {
+	if svc == nil || svc.Forge.GetTrouble() != "" || sameProject(svc.Spec.GetSource().GetForge(), spec.Source.GetForge()) {
+		return nil
+	}
+	for _, p := range svc.Forge.GetProposals() {
+		if Unfinished(p) && p.Url != "" {
+			return reject(Conflict, "the revert %s is open at the present forge: merge or close it first", p.Url)
+		}
+	}
+	return nil
+}
+
 // applyForge takes the forge of a file that is being applied, before that replaces the service's own. It forgets what was known of
 // any other project.
 func (s *State) applyForge(svc *Service, spec *api.Service) {

@@ -75,6 +75,7 @@ func TestWhatAForgeShowsIsForgottenWithItsProject(t *testing.T) {
 	if sound.ForgeChecksum != 7 || l.Svc().Forge.Proposals[0].ObsoleteBecause != "" {
 		t.Fatalf("after a small change, the commit is %v and the record is %v", sound, l.Svc().Forge)
 	}
+	reportOfForge(l, &api.ForgeReport{Trouble: "the project has moved"})
 	applyChanged(l, func(spec *api.Service) { spec.Source.Forge.Project = "corvane/other" })
 	l.Must(&api.Command{Kind: &api.Command_ForgeReport{ForgeReport: report}})
 	if sound.ForgeChecksum != 0 {
@@ -177,5 +178,24 @@ func TestADeclinedProposalIsMadeAgainOnlyOnRequest(t *testing.T) {
 	l.Broke("bad")
 	if !pending(l, "bad") || l.Svc().Proposal(bad).Branch == p.Branch {
 		t.Errorf("the culprit is %v", bad)
+	}
+}
+
+func TestAForgeIsNotLeftWithAnOpenProposalWhileItAnswers(t *testing.T) {
+	leave := func(spec *api.Service) { spec.Source.Forge.Project = "another/project" }
+	for _, way := range []func(*api.Proposal) *api.ForgeReport{
+		func(p *api.Proposal) *api.ForgeReport {
+			return &api.ForgeReport{Proposal: &api.Proposal{Branch: p.Branch, State: api.Proposal_STATE_MERGED}}
+		},
+		func(*api.Proposal) *api.ForgeReport { return &api.ForgeReport{Trouble: "no such host"} },
+	} {
+		l, proposal := proposing(t)
+		if err := applyChanged(l, leave); err == nil || !strings.Contains(err.Error(), proposal.Url) {
+			t.Fatalf("with an open pull request: %v", err)
+		}
+		reportOfForge(l, way(proposal))
+		if err := applyChanged(l, leave); err != nil {
+			t.Error(err)
+		}
 	}
 }

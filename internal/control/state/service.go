@@ -160,7 +160,7 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	}
 
 	svc := s.services[spec.Name]
-	if err := svc.checkSiteSecrets(spec); err != nil {
+	if err := cmp.Or(svc.checkSiteSecrets(spec), svc.checkLeavesNoPullRequest(spec)); err != nil {
 		return nil, err
 	}
 	wasAbsent := svc == nil || svc.Deleted
