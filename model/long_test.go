@@ -14,5 +14,7 @@ func TestLargerBounds(t *testing.T) {
 	holds(t, threeLonger)
 	holds(t, fiveLonger)
 	holds(t, []string{"deadline.pml", "LAST_TERM=4"})
+	holds(t, []string{"bare.pml", "RESTARTS=2"})
+	holds(t, []string{"bare.pml", "MEMBERS"})
 	refuted(t, fiveLonger, "PREVOTE_KEEPS_TERM")
 }

@@ -22,6 +22,9 @@ var (
 	twoStores = []string{"guard.pml", "CAMPAIGNS=2", "STORES=2", "STORE_WIPES=1"}
 	five      = []string{"guard.pml", "N=5", "CAMPAIGNS=2", "CANDIDATES=2"}
 	endings   = []string{"guard.pml", "ENDINGS", "CAMPAIGNS=4", "CANDIDATES=2"}
+	bare      = []string{"bare.pml"}
+	twice     = []string{"bare.pml", "RESTARTS=2", "ENTRIES=2"}
+	members   = []string{"bare.pml", "MEMBERS", "ENTRIES=3"}
 )
 
 var flaws = map[string][]string{
@@ -42,6 +45,17 @@ var flaws = map[string][]string{
 	"TRUSTS_AN_INHERITED_INTENT": endings,
 	"VOUCHES_UNDER_AN_INTENT":    endings,
 	"IGNORES_THE_WALL_CLOCK":     endings,
+
+	"SHOWS_WITHOUT_A_DURABLE_ACCEPTANCE": bare,
+	"CONFIRMS_A_COMMITTED_ROLLBACK":      bare,
+	"PUBLISHES_ANY_COMMITTED_GOAL":       bare,
+	"ENDS_WITHOUT_AN_INTENT":             bare,
+	"TRUSTS_A_FAST_WALL_CLOCK":           twice,
+	"TRUSTS_A_SLOW_WALL_CLOCK":           bare,
+	"AN_OVERRULE_NEVER_ENDS":             bare,
+	"FORGETS_A_RETIRED_STORE":            bare,
+	"CHANGES_MEMBERS_TWICE_AT_ONCE":      members,
+	"COUNTS_THE_FIRST_VOTERS":            members,
 
 	"BELIEVES_THE_WALL_CLOCK":           slow,
 	"TRUSTS_ANY_CHARGE":                 deadline,
@@ -81,7 +95,7 @@ var flaws = map[string][]string{
 
 func TestTheRulesHoldInEveryState(t *testing.T) {
 	t.Parallel()
-	for _, size := range [][]string{permits, flag, cutOff, deadline, slow, fence, three, twoStores, five, endings} {
+	for _, size := range [][]string{permits, flag, cutOff, deadline, slow, fence, three, twoStores, five, endings, bare, members} {
 		holds(t, size)
 	}
 }

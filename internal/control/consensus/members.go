@@ -12,6 +12,9 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
+// The voters change only once their last change is durable. After two changes, an entry could count as durable although a majority of the
+// first voters had it on one disk only. model/bare.pml checks this.
+
 // MaxControllers is the most that may vote: five, and one more while a controller is being replaced.
 const MaxControllers = 6
 
@@ -47,6 +50,9 @@ func (t *Term) AddVoter(ctx context.Context, name string) error {
 	}
 	if err := t.await(ctx, func() bool { return t.holds(name) >= barrier.index }); err != nil {
 		return fmt.Errorf("waiting for %s to catch up (is it running?): %w", name, err)
+	}
+	if err := t.MakeDurable(ctx, barrier.index); err != nil {
+		return err
 	}
 	go t.r.raft.AddVoter(id, address, 0, 0)
 	if err := t.await(ctx, func() bool { voters, _ := t.r.members(); return slices.Contains(voters, name) }); err != nil {
@@ -88,6 +94,9 @@ func (t *Term) RemoveVoter(ctx context.Context, name string) error {
 		// A leader does not remove itself. If it were partitioned while only its own log had the removal, it would
 		// neither stand for election nor vote for a shorter log.
 		return cmp.Or(t.StepDown(ctx), t.await(ctx, func() bool { return false }))
+	}
+	if err := t.MakeDurable(ctx, barrier.index); err != nil {
+		return err
 	}
 	go t.r.raft.RemoveServer(raft.ServerID(name), 0, 0)
 	if err := t.await(ctx, func() bool { return !t.r.isMember(name) }); err != nil {
