@@ -2,7 +2,10 @@ package uplink_test
 
 import (
 	"context"
+	"io"
 	"log/slog"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,5 +64,71 @@ func TestALeaderThatIsOutOfReachIsHeardByWayOfAFollower(t *testing.T) {
 	})
 	if heard != 7 {
 		t.Errorf("the store has heard term %d", heard)
+	}
+}
+
+func TestADetourEndsOnceTheLeaderIsInReach(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	f := identitytest.NewFleet(t)
+	listen := func(name string) (*api.Node, *wire.Server) {
+		id := f.Identity(&api.Node{Name: name, Role: api.Role_ROLE_CONTROLLER, Region: "a", Address: "127.0.0.1:1"})
+		server, err := wire.Listen("127.0.0.1:0", id)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { server.Close() })
+		return identitytest.At(id, server.Addr().String()), server
+	}
+	leader, leading := listen("leader")
+	address := leader.Address
+	var healed, direct atomic.Bool
+	go serveAll(leading.Stream(wire.Detour), func(conn *wire.Conn) { conn.Close() })
+	go serveAll(leading.Stream(wire.LeaderLink), func(conn *wire.Conn) {
+		m := new(api.ToLeader)
+		if conn.Receive(m, fleet.MaxLeaderLinkBytes) != nil {
+			return
+		}
+		if healed.Store(true); !m.Greeting.ByDetour {
+			direct.Store(true)
+			cancel()
+		}
+		for conn.Send(&api.FromLeader{Term: 7}) == nil && wait.Sleep(ctx, fleet.HeartbeatEvery) {
+		}
+	})
+	route, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer route.Close()
+	leader.Address = route.Addr().String()
+	go func() {
+		for near, err := route.Accept(); err == nil; near, err = route.Accept() {
+			if !healed.Load() {
+				near.Close()
+			} else if far, err := net.Dial("tcp", address); err == nil {
+				go func() { io.Copy(far, near); far.Close() }()
+				go func() { io.Copy(near, far); near.Close() }()
+			}
+		}
+	}()
+
+	follower, server := listen("follower")
+	go serveAll(server.Stream(wire.LeaderLink), func(conn *wire.Conn) {
+		for conn.Send(&api.FromLeader{}) == nil && wait.Sleep(ctx, fleet.HeartbeatEvery) {
+		}
+	})
+	go serveAll(server.Stream(wire.Detour), func(conn *wire.Conn) { wire.Carry(ctx, conn, func(string) string { return address }) })
+
+	relay := f.Identity(&api.Node{Name: "r", Role: api.Role_ROLE_RELAY, Region: "a", Address: "127.0.0.1:1"})
+	f.SetServers(leader, follower)
+	uplink.Run(ctx, uplink.Config{Identity: relay, Log: slog.New(slog.DiscardHandler)}, func(_ context.Context, s *uplink.Session) error {
+		for range s.Messages {
+		}
+		return nil
+	})
+	if !direct.Load() {
+		t.Error("the relay has kept its detour")
 	}
 }

@@ -132,6 +132,14 @@ func tryDetours(ctx context.Context, cfg Config, controller *api.Node, handle Ha
 		return false
 	}
 	defer cfg.routes.detouring.Unlock()
+	ctx, leave := context.WithCancel(ctx)
+	var looking sync.WaitGroup
+	defer looking.Wait()
+	defer leave()
+	looking.Go(func() {
+		awaitDirectRoute(ctx, cfg, controller)
+		leave()
+	})
 	for _, via := range cfg.routes.detours() {
 		l := &link{cfg: cfg, controller: controller, via: via}
 		err := l.run(ctx, handle)
@@ -141,6 +149,21 @@ func tryDetours(ctx context.Context, cfg Config, controller *api.Node, handle Ha
 		cfg.Log.Debug("no detour to a controller", "controller", controller.Name, "err", err)
 	}
 	return false
+}
+
+// awaitDirectRoute returns once a controller has been in reach twice in a row, or the context has ended. It opens no second link, which
+// would take the place of the one on the detour.
+func awaitDirectRoute(ctx context.Context, cfg Config, controller *api.Node) {
+	for reached := 0; reached < 2 && wait.Sleep(ctx, fleet.LinkTimeout); {
+		dialing, cancel := context.WithTimeout(ctx, fleet.LinkTimeout)
+		conn, err := wire.Dial(dialing, cfg.Identity, controller, wire.Detour)
+		cancel()
+		if reached++; err != nil {
+			reached = 0
+		} else {
+			conn.Close()
+		}
+	}
 }
 
 // A link is one connection to one controller.
