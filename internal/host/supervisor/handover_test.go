@@ -302,3 +302,38 @@ func TestAHandOverCutsNoRequestOfAServiceThatAlwaysHasOne(t *testing.T) {
 		})
 	}
 }
+
+func TestASupervisorThatStaysForASwitchIsNotKilledForThat(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_NONE)
+	r.run.DrainMs = 200
+	r.serve([]string{"sleep", "300"})
+	pid := r.supervisorPID()
+	// Nobody passes these asks on, so to the agent it seems that the supervisor stays.
+	heard := &answers{handOver: make(chan struct{}, 1)}
+	heard.note(r.state.Load())
+	answering.Store(filepath.Clean(r.dir), heard)
+	const slack = 3 * time.Second
+	r.replace(slack)
+	<-heard.handOver
+	heard.note(&api.SupervisorState{Programs: []*api.Program{r.state.Load().Programs[0], {Id: 99, Phase: api.Program_PHASE_STARTING}}})
+	time.Sleep(slack + time.Second)
+	settled := time.Now()
+	heard.note(r.state.Load())
+	if r.awaitDeath(pid); time.Since(settled) < slack {
+		t.Errorf("it was killed %v after it could first have handed over", time.Since(settled))
+	}
+}
+
+func TestACandidatesFailureBesideAHealthyProgramIsNotTheSupervisorsTrouble(t *testing.T) {
+	for _, candidate := range []bool{true, false} {
+		dir, heard := t.TempDir(), new(answers)
+		answering.Store(dir, heard)
+		heard.note(&api.SupervisorState{Programs: []*api.Program{
+			{Id: 1, Phase: api.Program_PHASE_SERVING, Healthy: true},
+			{Id: 2, Phase: api.Program_PHASE_ENDED, Fault: api.Program_FAULT_CRASHED, Candidate: candidate},
+		}})
+		if inTrouble(dir) == candidate {
+			t.Errorf("with a candidate: %v, it is in trouble: %[1]v", candidate)
+		}
+	}
+}

@@ -96,7 +96,11 @@ func (r replacement) run(ctx context.Context) {
 			if !r.matches(path) || hasGivenWay(path) {
 				return false
 			}
-			p := settledProgram(dir)
+			p, since := settledProgram(dir)
+			if at := asked[dir]; !at.IsZero() && (p == nil || since.After(at)) {
+				delete(asked, dir) // It was right to stay, and is asked again.
+				nextAsk = min(nextAsk, age+r.slack)
+			}
 			if ask {
 				askToHandOver(dir)
 			}
@@ -111,12 +115,19 @@ func (r replacement) run(ctx context.Context) {
 	}
 }
 
-// settledProgram returns the only program of a folder's supervisor, if that serves and is healthy.
-func settledProgram(dir string) *api.Program {
+// settledProgram returns the only program of a folder's supervisor, if that serves and is healthy, and since when that has been so.
+func settledProgram(dir string) (*api.Program, time.Time) {
 	if found, ok := answering.Load(filepath.Clean(dir)); ok {
-		return found.(*answers).settled.Load()
+		if s := found.(*answers).settled.Load(); s != nil {
+			return s.program, s.since
+		}
 	}
-	return nil
+	return nil, time.Time{}
+}
+
+type settlement struct {
+	program *api.Program
+	since   time.Time
 }
 
 // outlivesItsSupervisor reports whether a successor could adopt a folder's serving program, and read its output.
@@ -153,12 +164,12 @@ const overrunAllowed = 2 * time.Minute
 
 // answers is what a supervisor's states have shown.
 type answers struct {
-	sound    atomic.Bool                 // a healthy program has the traffic, or one is on its way to it
-	draining atomic.Bool                 // a program is draining, which a kill could cut short
-	settled  atomic.Pointer[api.Program] // the only program, if that serves and is healthy
-	fault    atomic.Pointer[time.Time]   // when a program with a fault was last listed
-	since    map[programPhase]int64      // the time of the first state that showed each; only note uses it
-	handOver chan struct{}               // has the supervisor asked to hand over
+	sound    atomic.Bool                // a healthy program has the traffic, or one is on its way to it
+	draining atomic.Bool                // a program is draining, which a kill could cut short
+	settled  atomic.Pointer[settlement] // the only program, if that serves and is healthy
+	fault    atomic.Pointer[time.Time]  // when a program with a fault was last listed
+	since    map[programPhase]int64     // the time of the first state that showed each; only note uses it
+	handOver chan struct{}              // has the supervisor asked to hand over
 }
 
 type programPhase struct {
@@ -184,13 +195,17 @@ func (a *answers) note(state *api.SupervisorState) {
 		case api.Program_PHASE_DRAINING:
 			draining = draining || within(fleet.Millis(run.GetDrainMs()))
 		}
-		if p.Fault != api.Program_FAULT_UNSPECIFIED && !p.Healthy {
+		// A candidate may simply be bad. If the supervisor is at fault, the fallback that is started to check it fails too.
+		if p.Fault != api.Program_FAULT_UNSPECIFIED && !p.Healthy && !p.Candidate {
 			a.fault.Store(new(time.Now()))
 		}
 	}
-	var settled *api.Program
+	var settled *settlement
 	if len(state.Programs) == 1 && state.Programs[0].Phase == api.Program_PHASE_SERVING && state.Programs[0].Healthy {
-		settled = state.Programs[0]
+		settled = &settlement{state.Programs[0], time.Now()}
+		if last := a.settled.Load(); last != nil && last.program.Id == settled.program.Id {
+			settled.since = last.since
+		}
 	}
 	a.settled.Store(settled)
 	a.since = since
@@ -198,7 +213,7 @@ func (a *answers) note(state *api.SupervisorState) {
 	a.sound.Store(sound)
 }
 
-// inTrouble reports whether a folder's supervisor has said that nothing healthy serves or starts under it, or that a program has just failed.
+// inTrouble reports whether a folder's supervisor has said that nothing healthy serves or starts under it, or that a good one has just failed.
 // It is false while a program drains, unless that is long overdue.
 func inTrouble(dir string) bool {
 	found, ok := answering.Load(filepath.Clean(dir))
