@@ -18,6 +18,7 @@ type inventory struct {
 	mu     sync.Mutex
 	builds map[string]bool
 	// unchecked has the builds that an earlier process left, until they have been hashed, and fetched from a remote bucket.
+	// It also has those whose bucket cannot be read.
 	unchecked map[string]bool
 	// failing has the builds that the disk or the bucket has refused since one was last stored. "" stands for the bucket itself.
 	failing map[string]bool
@@ -39,12 +40,13 @@ func (v *inventory) add(build string) {
 	v.changed.Fire()
 }
 
-// setUnchecked says whether a build that is not in the inventory may still turn out to be whole.
+// setUnchecked says whether a build is out of the inventory only because it has yet to be found whole.
 func (v *inventory) setUnchecked(build string, unchecked bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if delete(v.unchecked, build); unchecked {
 		v.unchecked[build] = true
+		delete(v.builds, build)
 	}
 	v.changed.Fire()
 }

@@ -122,3 +122,18 @@ func TestAFolderInABucketsURLIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestABuildWhoseBucketCannotBeReadIsUncheckedAndNotLost(t *testing.T) {
+	var down atomic.Bool
+	r := newRig(t)
+	east := r.store("east", scrubOften, onS3Behind(t, func(*http.Request) bool { return !down.Load() }))
+	b := newBuild(t, random(1000))
+	r.publish(b)
+	down.Store(true)
+	await(t, "it to fail", func() bool { return east.inventory().Failing })
+	if have := east.inventory(); len(have.Builds) != 0 || len(have.Unchecked) != 1 {
+		t.Errorf("it reports %v", have)
+	}
+	down.Store(false)
+	east.awaitStored(b)
+}

@@ -112,11 +112,12 @@ func (s *store) maintain(ctx context.Context, build string) {
 		s.inventory.add(build)
 		log.Info("stored a build", "bytes", c.Manifest().Size())
 		err := s.awaitDamage(ctx, c, remoteCopy)
-		s.inventory.remove(build)
 		if errors.Is(err, errUnread) {
+			s.inventory.setUnchecked(build, true)
 			s.inventory.fail(build)
 			s.waitToRetry(ctx, "cannot check a build", err, "build", fleet.Short(build))
 		} else if ctx.Err() == nil {
+			s.inventory.remove(build)
 			s.damaged.Add(1)
 			log.Error("a build is damaged; it is out of the inventory until it is repaired", "err", err)
 			// There may be more damage. Scrub drops every bad chunk, so that all are fetched again together.
