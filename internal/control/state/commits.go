@@ -292,6 +292,13 @@ func (svc *Service) worthRebuilding(c *api.Commit) bool {
 	return e != nil && (c.Build == "" || e.Waits && (failed || e.OnTrial || Unpushed(e)))
 }
 
+// builtOtherwise reports whether a commit that has yet to set out was built or verified by other commands than a new file has.
+func (svc *Service) builtOtherwise(c *api.Commit, next *api.Source) bool {
+	old := svc.Spec.Source
+	same := old.GetBuildCommand() == next.GetBuildCommand() && old.GetVerifyCommand() == next.GetVerifyCommand() && old.GetOutput() == next.GetOutput()
+	return !same && c.Seq > svc.Running().GetToSeq() && svc.Barred(c.Build) == nil
+}
+
 // sourceChanged forgets the failures of the waiting commits, which may have been the fault of the old build settings. With other
 // paths, the commits that have been ignored since the last build may matter after all.
 func (s *State) sourceChanged(svc *Service, next *api.Source) {
@@ -308,7 +315,7 @@ func (s *State) sourceChanged(svc *Service, next *api.Source) {
 		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs) // No builder could show that any more.
 	}
 	for _, e := range svc.line {
-		if e.Waits && svc.worthRebuilding(e.Commit) && next.GetBuildCommand() != "" {
+		if e.Waits && (svc.worthRebuilding(e.Commit) || svc.builtOtherwise(e.Commit, next)) && next.GetBuildCommand() != "" {
 			svc.startAfresh(e.Commit)
 		}
 	}

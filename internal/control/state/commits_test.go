@@ -96,7 +96,7 @@ func TestAChangeOfSourceForgetsWhatTheOldOneMayHaveCaused(t *testing.T) {
 	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
 	l.Must(failedAttempt("building", 1))
 	for _, c := range l.Svc().Queue() {
-		if (c.Built != nil) != (c.Id == "sound") || c.CulpritBecause != "" || c.FailedOn != nil {
+		if c.Built != nil || c.CulpritBecause != "" || c.FailedOn != nil {
 			t.Errorf("commit %v", c)
 		}
 	}
