@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -67,12 +68,21 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, ti
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	began, lastStage, lastProblem := time.Now(), "not seen yet", ""
+	branchesRead := request.Service != ""
 	for ctx.Err() == nil {
 		found, err := a.client.GetCommit(ctx, request)
 		if code := connect.CodeOf(err); err != nil && code != connect.CodeNotFound && code != connect.CodeUnavailable {
 			return err
 		}
 		switch stage := found.GetStage(); {
+		case (stage == "live" || stage == "ignored") && !branchesRead:
+			unread := a.unreadBranch(ctx, found, began)
+			if branchesRead = unread == ""; branchesRead {
+				continue // A builder may have found it there just now.
+			} else if lastStage = stage + ", but " + unread; unread != lastProblem {
+				lastProblem = unread
+				a.notef("The commit is %s.", lastStage)
+			}
 		case stage == "live" || stage == "ignored":
 			return a.show(found, func() { a.printCommit(found) })
 		case stage == "failed" || stage == "dropped" || stage == "reverted" || stage == "held" && found.Commit.GetCulpritBecause() != "":
@@ -100,6 +110,32 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, ti
 	}
 	return &exitError{ExitUnknown,
 		fmt.Errorf("stopped waiting for commit %s, which was %s", short(request.Commit), stageName(lastStage))}
+}
+
+// unreadBranch says why a commit may yet turn up in a service that follows another branch of its repository, or is empty.
+func (a *app) unreadBranch(ctx context.Context, found *api.GetCommitResponse, since time.Time) string {
+	waited := time.Since(since)
+	list, err := a.client.ListServices(ctx, &api.ListServicesRequest{})
+	if err != nil {
+		return "the other services could not be listed"
+	}
+	having := map[string]bool{found.Service: true}
+	for _, other := range found.Others {
+		having[other.Service] = true
+	}
+	for _, s := range list.Services {
+		src := s.Service.GetSource()
+		if src == nil || having[s.Service.Name] || s.BranchReadMsAgo != nil && fleet.Millis(*s.BranchReadMsAgo)+branchLag < waited {
+			continue
+		}
+		if slices.ContainsFunc(list.Services, func(other *api.GetServiceResponse) bool {
+			theirs := other.Service.GetSource()
+			return having[other.Service.Name] && theirs.GetBranch() != src.Branch && fleet.SameBranch(src, &api.Source{Repository: theirs.GetRepository(), Branch: src.Branch})
+		}) {
+			return fmt.Sprintf("no builder has looked for it on the branch of %s yet", s.Service.Name)
+		}
+	}
+	return ""
 }
 
 func stageName(stage string) string { return strings.ReplaceAll(stage, "_", " ") }

@@ -31,10 +31,39 @@ func TestTheWaitForAHeldCommitEndsOnlyIfItIsTheCulprit(t *testing.T) {
 			{Stage: "held", Commit: &api.Commit{CulpritBecause: because}}, {Stage: "live", Commit: &api.Commit{}},
 		}}}}
 		var exit *exitError
-		err := a.awaitCommit(t.Context(), &api.GetCommitRequest{}, time.Hour)
+		err := a.awaitCommit(t.Context(), &api.GetCommitRequest{Service: "web"}, time.Hour)
 		if failed := errors.As(err, &exit) && exit.code == ExitRolledBack; failed != (because != "") || !failed && err != nil {
 			t.Errorf("a culprit because %q: %v", because, err)
 		}
+	}
+}
+
+// twoBranches has a commit that is live in staging. It turns up for web, and fails, once that one's branch has been read.
+type twoBranches struct {
+	apiconnect.ControlClient
+	lists int
+}
+
+func (b *twoBranches) GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error) {
+	if b.lists >= 2 {
+		return &api.GetCommitResponse{Service: "web", Stage: "failed"}, nil
+	}
+	return &api.GetCommitResponse{Service: "staging", Stage: "live"}, nil
+}
+
+func (b *twoBranches) ListServices(context.Context, *api.ListServicesRequest) (*api.ListServicesResponse, error) {
+	b.lists++
+	following := func(name, branch string) *api.GetServiceResponse {
+		return &api.GetServiceResponse{Service: &api.Service{Name: name, Source: &api.Source{Repository: "/origin", Branch: branch}}}
+	}
+	return &api.ListServicesResponse{Services: []*api.GetServiceResponse{following("staging", "main"), following("web", "production")}}, nil
+}
+
+func TestTheWaitForACommitLastsUntilEveryBranchHasBeenRead(t *testing.T) {
+	a := &app{stdout: io.Discard, stderr: io.Discard, client: &client.Client{ControlClient: &twoBranches{}}}
+	err := a.awaitCommit(t.Context(), &api.GetCommitRequest{}, time.Hour)
+	if exit, ok := errors.AsType[*exitError](err); !ok || exit.code != ExitRolledBack {
+		t.Errorf("the wait ends with %v", err)
 	}
 }
 

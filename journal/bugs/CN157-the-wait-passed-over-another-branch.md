@@ -1,0 +1,13 @@
+# CN157: `where --wait` passed over the service of another branch
+
+**Found by** a tester (a model), in "connectors-4".
+
+**How it showed.** A commit that was live in staging was pushed to production, and the wait ended at once with 0.
+
+**Cause.** It waited only for services of the same branch.
+
+**Fix.** Without `--service`, it ends with 0 only once each other branch of that repository has been read since it began.
+
+**Cost.** In such a repository it lasts at least 3 s, and up to one poll more. It runs out while no builder reads the other branch.
+
+**Test.** `cli.TestTheWaitForACommitLastsUntilEveryBranchHasBeenRead`
