@@ -87,14 +87,15 @@ func quotedParts(text string) (parts [][2]int) {
 	return parts
 }
 
+// expandsItsArguments goes only by the command itself. One such as env or sudo may run a shell that lacks the variables.
 func expandsItsArguments(call *syntax.CallExpr) bool {
-	afterShell := false
-	for _, word := range call.Args {
-		name := path.Base(word.Lit())
-		if afterShell && commandOption.MatchString(name) || slices.Contains([]string{"envsubst", "eval", "trap"}, name) {
-			return true
-		}
-		afterShell = slices.Contains(shells, name)
+	args := call.Args
+	if len(args) > 0 && args[0].Lit() == "exec" {
+		args = args[1:]
 	}
-	return false
+	if len(args) < 2 {
+		return false
+	}
+	name := path.Base(args[0].Lit())
+	return slices.Contains([]string{"envsubst", "eval", "trap"}, name) || slices.Contains(shells, name) && commandOption.MatchString(args[1].Lit())
 }

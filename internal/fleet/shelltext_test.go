@@ -14,7 +14,8 @@ func TestAQuotedVariableIsFilledInForAStoredReleaseAndRefusedInANewFile(t *testi
 		`python3 -c 'open("$DATA")'`:                             `python3 -c 'open("/srv")'`,
 		"db <<END\ndir '$DATA'\nEND":                             "",
 		`db "'$DATA'" "\$DATA" '$DATABASE'`:                      "",
-		`envsubst '$DATA' <in; exec nice sh -ec 'db $DATA'`:      "",
+		`envsubst '$DATA' <in; exec sh -ec 'db $DATA'`:           "",
+		`yq eval '$DATA'; env -i sh -c 'db $DATA'`:               `yq eval '/srv'; env -i sh -c 'db /srv'`,
 		`db '$DATA`: "",
 	} {
 		s := &api.Service{Name: "db", Run: &api.Run{Command: []string{"/bin/sh", "-c", text}, Data: "db", Replace: api.Run_REPLACE_STOP_FIRST}}

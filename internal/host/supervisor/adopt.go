@@ -105,7 +105,7 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDirs []string, err error)
 	survivor := r.survivor(s.dir)
 	if survivor == nil && r.Serving != nil {
 		// The program may have died only after the agent had spared its processes.
-		if r.Serving.hasData(r.Dir) {
+		if r.Serving.hasData() {
 			r.Serving, r.Stopping = nil, append(r.Stopping, r.Serving)
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), fleet.SupervisorKillAfter/2)
@@ -306,10 +306,10 @@ func (r *programRecord) order() *api.StartProgram {
 
 // drain stops a program that has no supervisor, and reports whether it has exited. It is otherwise to be killed, unless the context has ended.
 // It calls save with the program's status after each signal.
-func (r *programRecord) drain(ctx context.Context, dir string, save func(*api.Program)) (exited bool) {
+func (r *programRecord) drain(ctx context.Context, save func(*api.Program)) (exited bool) {
 	run, container, status := r.run(), r.Container.Container(), new(api.Program)
 	_ = proto.Unmarshal(r.Status, status)
-	home := r.Template.home(dir, r.order())
+	home := r.Template.home(r.order())
 	status.HomeInUse = status.HomeInUse || home.seemsInUse(status)
 	if !status.Signalled && !commandRuns(r.Container, run) && !fleet.HasData(status) {
 		return true

@@ -195,7 +195,7 @@ func stopLeftPrograms(ctx context.Context, dir string, left *record, spared []*c
 			_ = left.write(runDirOf(dir))
 		}
 		draining.Go(func() {
-			if !p.drain(ctx, dir, save) && ctx.Err() == nil {
+			if !p.drain(ctx, save) && ctx.Err() == nil {
 				writeKill(dir)
 			}
 		})

@@ -2,8 +2,6 @@ package supervisor
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,21 +19,17 @@ import (
 // One that has failed its checks may hang, and must be replaced if it stores nothing. So two kinds of file do not count for it: logs that
 // it no longer writes to, and hidden files that have only ever changed while a program was starting, and so had no clients.
 
-const (
-	// maxHomeWait keeps a disk that hangs from holding up a start or a signal. A kill does wait for it.
-	maxHomeWait = 2 * time.Second
-	// homeSetUpName is a file in the service's folder. Up to its time, the home's hidden files have changed only during starts.
-	homeSetUpName = "home-set-up"
-)
+// maxHomeWait keeps a disk that hangs from holding up a start or a signal. A kill does wait for it.
+const maxHomeWait = 2 * time.Second
 
 // A home is the one that Fleetwave has given a program. Its path is empty if there is none.
-type home struct{ path, setUpFile string }
+type home struct{ path string }
 
-func (s spec) home(serviceDir string, order *api.StartProgram) home {
+func (s spec) home(order *api.StartProgram) home {
 	if order.GetUsersDir() == "" || !fleet.HasOwnHome(order.GetRelease().GetRun()) {
 		return home{}
 	}
-	return home{homeOf(order, s.uid()), filepath.Join(serviceDir, homeSetUpName)}
+	return home{homeOf(order, s.uid())}
 }
 
 // inUse reports whether a program may have something to save there. It is false if the context ends before the disk has answered.
@@ -44,7 +38,7 @@ func (h home) inUse(ctx context.Context, status *api.Program) bool {
 		if fault := status.GetFault(); fault != api.Program_FAULT_UNHEALTHY && fault != api.Program_FAULT_NEVER_READY {
 			return volume.ShowsAStore(h.path, time.Time{}, time.Time{})
 		}
-		return volume.ShowsAStore(h.path, h.setUpAt(), time.Now().Add(time.Duration(status.FaultNs)-clock.Boot()))
+		return volume.ShowsAStore(h.path, volume.SetUpAt(h.path), time.Now().Add(time.Duration(status.FaultNs)-clock.Boot()))
 	})
 }
 
@@ -54,29 +48,14 @@ func (h home) seemsInUse(status *api.Program) bool {
 	return h.inUse(ctx, status)
 }
 
-func (h home) setUpAt() time.Time {
-	info, err := os.Stat(h.setUpFile)
-	if err != nil {
-		return time.Time{}
-	}
-	return info.ModTime()
-}
-
 // watchSetUp is called before a start. The function that it returns is called when the program is ready, or has failed to get ready.
 func (h home) watchSetUp(ctx context.Context) (ended func()) {
 	ctx, cancel := withRunningTimeout(ctx, maxHomeWait)
 	defer cancel()
-	if h.path == "" || !holdsInTime(ctx, func() bool { return !volume.ShowsAStore(h.path, h.setUpAt(), time.Now().Add(maxHomeWait)) }) {
+	if h.path == "" || !holdsInTime(ctx, func() bool { return !volume.ShowsAStore(h.path, volume.SetUpAt(h.path), time.Now().Add(maxHomeWait)) }) {
 		return func() {}
 	}
-	return func() {
-		now := time.Now()
-		go func() {
-			if volume.HasKeptFiles(h.path) && os.WriteFile(h.setUpFile+".new", nil, 0o600) == nil && os.Chtimes(h.setUpFile+".new", now, now) == nil {
-				_ = os.Rename(h.setUpFile+".new", h.setUpFile) // Without it the files count, which is the safe side.
-			}
-		}()
-	}
+	return func() { go volume.NoteSetUp(h.path, time.Now()) }
 }
 
 func holdsInTime(ctx context.Context, condition func() bool) bool {
@@ -109,7 +88,7 @@ func (s *supervisor) lookIntoHome(ctx context.Context, p *program) (hasData bool
 	s.mu.Lock()
 	status := proto.CloneOf(p.status)
 	s.mu.Unlock()
-	inUse := !fleet.HasData(status) && p.template.home(s.dir, p.order).inUse(ctx, status)
+	inUse := !fleet.HasData(status) && p.template.home(p.order).inUse(ctx, status)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if inUse {
@@ -119,6 +98,6 @@ func (s *supervisor) lookIntoHome(ctx context.Context, p *program) (hasData bool
 	return fleet.HasData(p.status)
 }
 
-func (r *programRecord) hasData(dir string) bool {
-	return fleet.KeepsData(r.run()) || r.Template.home(dir, r.order()).seemsInUse(nil)
+func (r *programRecord) hasData() bool {
+	return fleet.KeepsData(r.run()) || r.Template.home(r.order()).seemsInUse(nil)
 }

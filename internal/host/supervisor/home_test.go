@@ -58,7 +58,10 @@ func TestAProgramThatFailsItsChecksIsKilledOnlyIfItsHomeShowsNoStore(t *testing.
 			}
 			r.run.Health.Command = []string{"sh", "-c", "test -e ~/.first"}
 			earlier := r.serve([]string{"sh", "-c", "trap 'sleep 0.05\n" + c.earlierStop + "\nexit' TERM\n" + c.earlierStart + "\n: >~/.first; while :; do sleep 0.05; done"})
-			supervisortest.Eventually(r, "its start is noted", func() bool { return c.earlierStart == "" || isFile(filepath.Join(r.dir, "home-set-up")) })
+			supervisortest.Eventually(r, "its start is noted", func() bool {
+				notes, _ := filepath.Glob(r.usersDir + "/*.set-up")
+				return c.earlierStart == "" || len(notes) > 0
+			})
 			r.stop(earlier.Id)
 			r.await(earlier.Id, forgotten)
 

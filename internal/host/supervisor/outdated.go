@@ -42,7 +42,7 @@ func killIfOutlived(dir string) bool {
 
 // mayKillWhileSaving reports whether the serving program has data, and the supervisor says that it is of an earlier version.
 func mayKillWhileSaving(conn *net.UnixConn, dir string) bool {
-	if serving := readRecord(runDirOf(dir)).Serving; serving == nil || !serving.hasData(dir) {
+	if serving := readRecord(runDirOf(dir)).Serving; serving == nil || !serving.hasData() {
 		return false
 	}
 	_ = conn.SetDeadline(time.Now().Add(fleet.SupervisorKillAfter))

@@ -204,7 +204,7 @@ func (s *supervisor) launch(p *program) (err error) {
 		return fmt.Errorf("was not started: run.data: %w", err)
 	}
 	s.retimeFiles(p)
-	p.endSetUp = p.template.home(s.dir, p.order).watchSetUp(p.wanted)
+	p.endSetUp = p.template.home(p.order).watchSetUp(p.wanted)
 	maps.Copy(env, p.template.filledIn)
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		p.template.Env = append(p.template.Env, name+"="+fleet.Expand(env[name], p.template.filledIn))

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 )
 
 // A home that has files is recorded beside the identity, as a run.data folder is, and no program starts without it. One without files has
@@ -23,12 +22,23 @@ func RecordHomes(dataDir string) (err error) {
 	}
 	for _, id := range usersWithHomes(users) {
 		if file := HomeIn(records, id); !isFile(file) {
-			if home, _ := filepath.EvalSymlinks(HomeIn(users, id)); home != "" && HasKeptFiles(home) {
+			if home, _ := filepath.EvalSymlinks(HomeIn(users, id)); home != "" && mayHaveWrites(home) {
 				err = errors.Join(err, recordHome(home, file))
 			}
 		}
 	}
 	return err
+}
+
+// ForgetEmptiedHomes removes the records of the homes whose files have been deleted. It is for the end of a drain: at another time, the
+// whole data folder may be in the middle of being emptied.
+func ForgetEmptiedHomes(dataDir string) {
+	for _, id := range usersWithHomes(UsersDir(dataDir)) {
+		file := HomeIn(filepath.Join(UsersDir(dataDir), homeRecordsLink), id)
+		if known, _ := readRecord(file); known != nil && known.filesWereDeleted() {
+			_ = os.Remove(file)
+		}
+	}
 }
 
 func usersWithHomes(usersDir string) (ids []uint32) {
@@ -70,7 +80,13 @@ func (k *Keeper) keepHome(id uint32, idle bool) (home string, inUse bool, err er
 			home = known.Path
 		}
 	}
-	if HasKeptFiles(home) {
+	if mayHaveWrites(home) {
+		// These files may be an old copy, beneath the home's disk or above it.
+		if known != nil && (isSameFile(known.Path, home) && !isLink(known.Path) || !isMountPoint(known.MountPoint)) {
+			if lack := known.lackOf(describe(home)); lack != "" {
+				return "", false, fmt.Errorf("its home %s %s: bring it back or, to take the files that are there, run `rm %s` on the host", known.Path, lack, file)
+			}
+		}
 		_ = recordHome(home, file) // To refuse the start would not make the files any safer.
 		return home, true, nil
 	}
@@ -80,13 +96,13 @@ func (k *Keeper) keepHome(id uint32, idle bool) (home string, inUse bool, err er
 	case unreadable != nil && isFile(file):
 		return "", false, fmt.Errorf("its home is empty, and %w", unreadable)
 	}
-	return home, false, nil
+	return home, HasKeptFiles(home), nil
 }
 
 // filesWereDeleted reports whether the recorded home is still there, and has no files.
 func (r *record) filesWereDeleted() bool {
 	now, _ := describe(r.Path)
-	return r.isSameFolder(now) && !ShowsAStore(r.Path, time.Time{}, time.Time{})
+	return r.isSameFolder(now) && !mayHaveWrites(r.Path)
 }
 
 func isSameFile(a, b string) bool {

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"runtime"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -103,4 +104,38 @@ func TestAHomeWhoseFilesWereDeletedMayLeaveTheDataFolder(t *testing.T) {
 	old := writeOrders(t, HomeIn(UsersDir(k.DataDir), id))
 	do(t, err, k.AdoptAll(), os.Remove(old+"/orders"))
 	openHome(t, k)
+}
+
+func TestAnOldCopyOfAHomeDoesNotStandInForItsDisk(t *testing.T) {
+	needRoot(t)
+	k := newKeeper(t)
+	home := writeOrders(t, openHome(t, k))
+	mountDisks(t, k.IdentityDir+homesSuffix)
+	writeOrders(t, home)
+	openHome(t, k)
+	do(t, unix.Unmount(k.IdentityDir+homesSuffix, 0))
+	do(t, os.Remove(expectHomeMissed(t, k)))
+	openHome(t, k)
+}
+
+func TestAHomeIsNotMissedForAToolsFileOrOneThatWasDeleted(t *testing.T) {
+	k := newKeeper(t)
+	mountDisks(t, k.IdentityDir, k.DataDir)
+	home := writeOrders(t, openHome(t, k))
+	do(t, os.WriteFile(home+"/.toolrc", []byte("colour"), 0o600))
+	NoteSetUp(home, time.Now())
+	do(t, RecordHomes(k.DataDir), os.Remove(home+"/orders"))
+	ForgetEmptiedHomes(k.DataDir)
+	do(t, RecordHomes(k.DataDir), os.RemoveAll(UsersDir(k.DataDir)))
+	openHome(t, k)
+}
+
+func TestAToolsFileIsKnownForOneAfterTheDataFolderWasEmptied(t *testing.T) {
+	needRoot(t)
+	k := newKeeper(t)
+	do(t, os.WriteFile(openHome(t, k)+"/.toolrc", []byte("colour"), 0o600))
+	NoteSetUp(openHome(t, k), time.Now())
+	if empty(t, k.DataDir); mayHaveWrites(openHome(t, k)) {
+		t.Error("it counts as a store's")
+	}
 }

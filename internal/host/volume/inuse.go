@@ -37,6 +37,29 @@ func ShowsAStore(home string, setUp, failed time.Time) bool {
 	return found || err != nil
 }
 
+// setUpSuffix gives the name of a file beside a home. Up to that file's time, the home's hidden files have changed only during starts.
+const setUpSuffix = ".set-up"
+
+// SetUpAt returns the time that NoteSetUp was last given, or zero.
+func SetUpAt(home string) time.Time {
+	info, err := os.Stat(home + setUpSuffix)
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
+// NoteSetUp reports no failure. The files then count, which is the safe side.
+func NoteSetUp(home string, at time.Time) {
+	partial := home + setUpSuffix + ".new"
+	if HasKeptFiles(home) && os.WriteFile(partial, nil, 0o600) == nil && os.Chtimes(partial, at, at) == nil {
+		_ = os.Rename(partial, home+setUpSuffix)
+	}
+}
+
+// mayHaveWrites reports whether a home has a file that a client's write may be in. A log may be a store's.
+func mayHaveWrites(home string) bool { return ShowsAStore(home, SetUpAt(home), time.Time{}) }
+
 // findKeptFile reports whether a home has a kept file that counts. The error says that some part of it could not be read.
 func findKeptFile(home string, counts func(path string, changed time.Time) bool) (found bool, unread error) {
 	_ = fs.WalkDir(os.DirFS(home), ".", func(path string, entry fs.DirEntry, err error) error {
