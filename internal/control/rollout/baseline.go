@@ -103,7 +103,7 @@ func (p *progress) outageMayExplainComparison() bool {
 	// An early wave tends to take the same hosts as the one before it, and so inherits its marks.
 	marked := !hasFreshBaseline(p.svc, p.Rollout) && slices.ContainsFunc(p.Policy.Comparisons, seesEarlierBuilds)
 	hasControl := !state.InLastWave(p.Rollout) && !p.limits.mayBeBrokenBeside() && !marked
-	return !hasControl && !(p.followsPause() && p.limits.keptAlone())
+	return p.Previous == nil || !hasControl && !(p.followsPause() && p.limits.keptAlone())
 }
 
 // followsPause reports whether the rollout's commits have stalled before, and the stable release has since run alone for so long that

@@ -29,18 +29,14 @@ func (c *limitCheck) mayHideOutage(f Finding) bool {
 
 type limitChecks []*limitCheck
 
-// newLimitChecks leaves out a command that the stable release has never passed. That may reject every build, outage or not.
+// newLimitChecks takes the stable release's own rollout, which may have been forgotten.
 func newLimitChecks(policy *api.Policy, stable *api.Rollout) (checks limitChecks) {
-	if stable == nil {
-		return nil
-	}
 	for i, spec := range policy.Comparisons {
-		sameCommand := func(passed *api.Comparison) bool { return slices.Equal(passed.Command, spec.Command) }
-		if spec.Max != nil || len(spec.Command) > 0 && slices.ContainsFunc(stable.Policy.Comparisons, sameCommand) {
+		if spec.Max != nil || len(spec.Command) > 0 {
 			limit := fleet.ShallowCopy(spec)
 			limit.MaxRatio = nil
-			hadData := slices.ContainsFunc(stable.Policy.Comparisons, func(passed *api.Comparison) bool {
-				return sameCommand(passed) && passed.Query == spec.Query && !passed.PassIfMissing
+			hadData := slices.ContainsFunc(stable.GetPolicy().GetComparisons(), func(passed *api.Comparison) bool {
+				return slices.Equal(passed.Command, spec.Command) && passed.Query == spec.Query && !passed.PassIfMissing
 			})
 			checks = append(checks, &limitCheck{index: i, limit: limit, hadData: hadData})
 		}
@@ -56,11 +52,9 @@ func (checks limitChecks) mayBeBrokenBeside() bool {
 }
 
 // keptAlone reports whether the stable release broke no limit just before the first wave. A leader that came later does not know.
-// Missing data will do, or a stable release that never has any would keep every build from a bar. But not if that may hide an outage,
-// and it has broken the limit since.
 func (checks limitChecks) keptAlone() bool {
 	return !slices.ContainsFunc(checks, func(c *limitCheck) bool {
-		return c.alone.answered == nil || c.alone.wasBad || c.mayHideOutage(c.alone.finding) && c.beside.wasBad
+		return c.alone.answered == nil || c.alone.wasBad || c.mayHideOutage(c.alone.finding)
 	})
 }
 

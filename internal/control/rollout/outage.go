@@ -4,14 +4,15 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
 )
 
+// A build is barred only if the stable release has been seen to do well, beside it or between two of its failures. A pause shows
+// nothing, since an outage can outlast it.
+//
 // Without a control, an outage of the traffic looks just like a bad build, so the first such verdict bars nothing. But some faults show
 // only once every host has the build. So a later one counts, if the stable release has done well in between.
 //
@@ -23,7 +24,7 @@ type controlHistory struct{ watched, wasWorse, wasWellAlone bool }
 
 func (p *progress) watchControl() {
 	c, seen := &p.control, p.traffic.watch
-	c.watched = c.watched || !state.InLastWave(p.Rollout)
+	c.watched = c.watched || !state.InLastWave(p.Rollout) && seen.ControlRequests > 0
 	c.wasWorse = c.wasWorse || seen.ControlIsWorse || seen.ControlFails
 	if p.watchesStableAlone() {
 		c.wasWellAlone = !c.wasWorse && seen.ControlRequests >= traffic.MinPast
@@ -32,27 +33,14 @@ func (p *progress) watchControl() {
 
 // outageMayExplainTraffic reports whether a bad verdict must bar nothing.
 func (p *progress) outageMayExplainTraffic() bool {
-	earlier := p.unexplainedStalls()
-	switch {
-	case p.traffic.watch.Controlled:
-		return false
-	case len(earlier) == 0:
-		return true
-	case len(p.Policy.WavesPercent) == 1: // There is no time for a control, so only a pause can show that an outage has ended.
-		return p.control.wasWorse || p.soonAfter(earlier[len(earlier)-1])
-	}
-	return !p.control.wasWellAlone && (!p.control.watched || p.control.wasWorse)
+	stableWasWell := p.control.wasWellAlone || p.control.watched && !p.control.wasWorse
+	return !p.traffic.watch.Controlled && (!stableWasWell || len(p.unexplainedStalls()) == 0)
 }
 
 // outageMayExplainFailures reports whether failures on hosts must bar nothing. A stage's first rollout has no stable release to show
-// whether any program could have run, so only a pause can show that an outage has ended.
+// whether any program could have run.
 func (p *progress) outageMayExplainFailures() bool {
-	if p.Previous != nil || p.failedOnHosts(p.accusers()) == "" {
-		return false
-	}
-	// Other settings may have been the cause of an earlier failure.
-	earlier := slices.DeleteFunc(p.unexplainedStalls(), func(r *api.Rollout) bool { return !proto.Equal(r.Release.Run, p.Release.Run) })
-	return len(earlier) == 0 || p.soonAfter(earlier[len(earlier)-1])
+	return p.Previous == nil && p.failedOnHosts(p.accusers()) != ""
 }
 
 func (p *progress) soonAfter(stalled *api.Rollout) bool {

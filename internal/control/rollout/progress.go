@@ -72,7 +72,9 @@ func newProgress(t *term, svc *state.Service, r *api.Rollout) *progress {
 		firstHost:  firstHost{startedAt: map[uint32]time.Duration{}, lastFailure: map[uint32]time.Duration{}},
 		accusation: accusation{startedAt: map[string]*roaring.Bitmap{}},
 	}
-	p.limits = newLimitChecks(p.policy, svc.Rollout(r.Previous.GetRollout()))
+	if r.Previous != nil {
+		p.limits = newLimitChecks(p.policy, svc.Rollout(r.Previous.Rollout))
+	}
 	return p
 }
 

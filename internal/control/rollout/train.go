@@ -25,6 +25,8 @@ const (
 	retryPause = 5 * time.Second
 	// longStallPause is that gap after two stalls in a row.
 	longStallPause = 5 * time.Minute
+	// maxStallPause bounds its growth, so that a sound commit still ships soon after a long outage.
+	maxStallPause = 20 * time.Minute
 	// maxHostsNamed is the most hosts that one line of a status names.
 	maxHostsNamed = 10
 )
@@ -256,17 +258,24 @@ func mustPauseForStall(svc *state.Service, build string) bool {
 
 // pauseAfterStall is the gap between a stalled rollout and a retry of a build that has stalled or run out of time. The first is
 // short, since a host may only have met an outage. If its stage stalls twice in a row, that is unlikely to change soon. Where there
-// was no control, the next rollout may have one, or an outage may be over.
+// was no control, the next rollout may have one, or an outage may be over. But each such try may harm clients that the stable release
+// serves well, so the gap grows.
 func pauseAfterStall(svc *state.Service, stalled *api.Rollout) time.Duration {
+	first := stalled
 	for _, r := range slices.Backward(svc.Rollouts[:slices.Index(svc.Rollouts, stalled)]) {
 		if r.StageIndex == stalled.StageIndex && r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
 			break
 		}
 		if r.StageIndex == stalled.StageIndex && r.Ending.Cause == api.Cause_CAUSE_STALLED {
-			return longStallPause
+			first = r
 		}
 	}
-	if stalled.Ending.WorseWithoutControl {
+	switch unexplained := stalled.Ending.WorseWithoutControl; {
+	case first != stalled && unexplained && stalled.Previous != nil:
+		return min(max(fleet.Millis(stalled.Ending.Ended.FleetMs-first.Ending.Ended.FleetMs)/2, longStallPause), maxStallPause)
+	case first != stalled:
+		return longStallPause
+	case unexplained:
 		return retryPause
 	}
 	return time.Minute

@@ -229,7 +229,7 @@ func adviceAfterRollback(r *api.Rollout) string {
 	case fleet.TimedOut(cause):
 		return "\nThe build may be shipped again. First see what `fleetwave doctor` finds."
 	case r.Ending.WorseWithoutControl && r.Previous == nil:
-		return "\nThe build may be shipped again, and is barred if it still fails after five minutes. To see what the program printed, run " +
+		return "\nThe build may be shipped again: without a stable one, nothing shows whether it is at fault. To see what the program printed, run " +
 			"`fleetwave logs program " + r.Service + " --failing`."
 	case r.Ending.WorseWithoutControl:
 		return "\nThe build may be shipped again, and is barred if it then does worse while the stable build does not. " +
