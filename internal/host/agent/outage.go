@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os/exec"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
@@ -37,6 +38,20 @@ func AskMain(identityDir string) int {
 		return exitNoPermit
 	}
 	return 0
+}
+
+// askOrWait is askBinary, but any answer other than a permit takes askBeforeFor. A binary that cannot ask, such as that of
+// version 0.1.0, fails at once, and the agent on trial must still have its time.
+func askOrWait(ctx context.Context, binary, identityDir string) int {
+	timeIsUp := time.After(askBeforeFor)
+	code := askBinary(ctx, binary, identityDir)
+	if code != 0 {
+		select {
+		case <-timeIsUp:
+		case <-ctx.Done():
+		}
+	}
+	return code
 }
 
 // askBinary has a binary ask for a permit, and returns its exit code.

@@ -145,11 +145,11 @@ func (u *upgrader) run(ctx context.Context, tell func(*api.SupervisorState)) {
 			return
 		case <-askBefore:
 			if before := u.fallbackBinary(); u.self.Phase == api.Program_PHASE_READY {
-				go func() { answer <- askBinary(ctx, before, u.identityDir) }()
+				go func() { answer <- askOrWait(ctx, before, u.identityDir) }()
 			}
 		case code := <-answer:
-			if code == exitNoPermit && u.self.Phase == api.Program_PHASE_READY {
-				u.log.Warn("the agent before this one gets no permit either, so this trial is put off")
+			if code != 0 && u.self.Phase == api.Program_PHASE_READY {
+				u.log.Warn("the agent before this one has shown no permit either, so this trial is put off")
 				u.stop(u.self)
 			}
 		case <-rewrite:

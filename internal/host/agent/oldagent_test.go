@@ -13,7 +13,7 @@ import (
 )
 
 // The agent before is of version 0.1.0. An outage begins at the hand-over, and ends as the new agent's time is up.
-func TestBugX70AnOutageCountsAgainstASoundAgent(t *testing.T) {
+func TestATrialIsPutOffIfTheAgentBeforeCannotAsk(t *testing.T) {
 	if !handsBackBesideAnOldAgent(t, t.TempDir(), "r1") {
 		t.Error("the trial was not put off, so the agent before will report the new one as failed")
 	}
