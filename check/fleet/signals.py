@@ -52,7 +52,8 @@ def comparisons(f):
     values["new"] = lambda: 2
     ends(rollout, "CAUSE_VERDICT", "a build that does worse after a failover")
     f.start(leader), f.rejoined(leader)
-    command = {"name": "command", "command": ["/bin/false"], "intervalMs": 1000, "looksBackMs": 0}  # Or it might still see the last bad build.
+    passes_only_stable = ["grep", "-F", f'"new":{{"build":"{stable["release"]["build"]}"']
+    command = {"name": "command", "command": passes_only_stable, "intervalMs": 1000, "looksBackMs": 0}  # Or it might still see the last bad build.
     ends(ship("worse-by-a-command", comparison=command), "CAUSE_VERDICT", "a build that a command rejects")
     ends(ship("without-data", new=lambda: None, deadline=20), "CAUSE_DEADLINE", "a build of which there is no data")
     ends(ship("not-a-number", new=lambda: "NaN", deadline=20), "CAUSE_DEADLINE", "a build whose value is not a number")

@@ -27,7 +27,7 @@ func Judge(b *Branch) Review {
 		if e.OnTrial {
 			w.decide(e)
 			w.planRound(e)
-			e.AwaitsFix = e.AwaitsFix || e.Convicted && (e.Trial.Open.GetWhole() || e.Next != nil && e.Next.Round.Whole)
+			e.AwaitsFix = e.AwaitsFix || w.awaitsWholeRound(e)
 		}
 	}
 	w.readProbes()

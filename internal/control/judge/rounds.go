@@ -57,6 +57,8 @@ func (w *walk) planRound(e *Entry) {
 	case last.Outcome == api.Round_OUTCOME_PASSED && last.Companion == e.Id && t.Held != nil:
 		e.Next = &Wanted{w.roundOn(control, e, e), ended} // It has passed without its dependants, and is to do so again.
 		return
+	case w.needsLastChance(e):
+		e.Next = &Wanted{round, ended}
 	case t.Held == nil || t.LostInARow < lossesToName || round.MayBeFixed:
 		e.Next = &Wanted{round, ended}
 		return
@@ -71,7 +73,9 @@ func (w *walk) planRound(e *Entry) {
 		e.Next = &Wanted{round, ended + fleet.RetryPause(age/2)}
 	}
 	// A suspect must not go without its own round for long, since the train waits for that.
-	if whole := w.wholeRound(e, round); whole != nil && (t.Held != nil || !last.Whole) {
+	// Nor may a control that keeps failing make every round a whole one.
+	mayRepeat := t.Held != nil && last.Control.Result != api.CanaryRun_RESULT_FAILED
+	if whole := w.wholeRound(e, round); whole != nil && (!last.Whole || mayRepeat) {
 		e.Next = &Wanted{whole, min(e.Next.Due, ended+fleet.ProbePause(age))}
 	}
 }
@@ -79,37 +83,6 @@ func (w *walk) planRound(e *Entry) {
 // awaitsCanaries reports whether a commit is held for failing on hosts, and none can try it. That it builds says nothing about that.
 func (w *walk) awaitsCanaries(e *Entry) bool {
 	return e.Out && e.Trial.GetHeld() != nil && e.Trial.OnHosts && !w.HasCanaries
-}
-
-// wholeRound returns a round that tries the branch as it is, or nil if none is called for. Faults and fixes can be so entangled that
-// nothing passes with only some of them. So the oldest that is left out has such a round when the branch has gone quiet, when leaving
-// commits out has not helped, and before it is reverted while others are held too.
-func (w *walk) wholeRound(e *Entry, usual *api.Round) *api.Round {
-	oldest := slices.IndexFunc(w.line, func(other *Entry) bool { return other.Out && other.OnTrial })
-	if !e.Out || w.line[oldest] != e {
-		return nil
-	}
-	tree, tip := &api.Tree{}, e
-	for _, other := range w.line {
-		isLacked := func(id string) bool { return slices.Contains(tree.Without, id) }
-		if other.Out && (other.HoldOrder != nil || w.awaitsCanaries(other) || len(other.RevertedNeeds) > 0 || slices.ContainsFunc(other.Hold.Needs, isLacked)) {
-			tree.Without = append(tree.Without, other.Id)
-		} else if !other.Stopped {
-			tip = other
-		}
-	}
-	tree.Commit, tree.Without = tip.Id, slices.DeleteFunc(tree.Without, func(id string) bool { return w.Find(id).Seq > tip.Seq })
-	head, id := w.line.Head(), fleet.TreeID(tree)
-	quiet := tip.Seen.GetFleetMs() <= e.Trial.Last.Began.GetFleetMs()
-	isHeldToo := func(other *Entry) bool { return other != e && other.Out && other.Trial.GetHeld() != nil }
-	lastChance := w.MayRevert && e.Convicted && !e.Trial.Last.Whole && slices.ContainsFunc(w.line, isHeldToo)
-	if id == e.Trial.TriedWhole || id == fleet.TreeID(usual.Suspect.Tree) || !quiet && !lastChance && (head == nil || !head.Failing()) {
-		return nil
-	}
-	return &api.Round{
-		Number: usual.Number, Settings: usual.Settings, Control: usual.Control, Suspect: &api.Round_Side{Tree: tree},
-		Reach: tip.Seq, Whole: true, MayBeFixed: true, OnHosts: w.HasCanaries,
-	}
 }
 
 // decidesRevert reports whether a round is all that a revert would lack, once that is due.

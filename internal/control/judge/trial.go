@@ -58,7 +58,7 @@ func End(trial *api.Trial, outcome api.Round_Outcome, headSeq uint64, now *api.S
 	round := t.Open
 	round.Outcome, round.Ended, t.Last, t.Open = outcome, now, round, nil
 	switch {
-	case round.Whole && round.Suspect.Result == api.CanaryRun_RESULT_FAILED:
+	case outcome == api.Round_OUTCOME_LOST && round.Whole:
 		t.TriedWhole = fleet.TreeID(round.Suspect.Tree)
 	case outcome == api.Round_OUTCOME_LOST && round.Companion != "":
 		t.TriedWith = append(t.TriedWith, round.Companion)

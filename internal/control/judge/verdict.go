@@ -79,13 +79,29 @@ func (b *Branch) FixesAfter(e *Entry) string { return b.Commits[b.inTime(e)-1].I
 
 // lastPossibleFix returns the newest position that a revert waits for.
 func (w *walk) lastPossibleFix(e *Entry) uint64 {
-	last := w.Commits[min(w.inTime(e)+lateCommits, len(w.Commits))-1].Seq
+	n := min(w.inTime(e)+lateCommits, len(w.Commits))
+	for w.Commits[n-1].Seq > e.Seq && w.undoesOnlyWhatItLacked(e, w.Commits[n-1]) {
+		n--
+	}
+	last := w.Commits[n-1].Seq
 	for _, id := range e.PossibleFixes {
 		if c := w.Find(id); c != nil && !c.Dropped {
 			last = max(last, min(c.Seq, w.Commits[len(w.Commits)-1].Seq))
 		}
 	}
 	return last
+}
+
+// undoesOnlyWhatItLacked reports whether a commit is the revert of another culprit, without which an entry has last lost.
+// That cannot be its fix.
+func (w *walk) undoesOnlyWhatItLacked(e *Entry, revert *api.Commit) bool {
+	lost := e.Trial.GetLastLost().GetSuspect().GetTree()
+	tip := w.Find(lost.GetCommit()).GetSeq()
+	return e.Out && len(revert.Reverts) > 0 && !slices.ContainsFunc(revert.Reverts, func(id string) bool {
+		c := w.Find(id)
+		lacked := c.GetSeq() > tip || revert.Seq <= tip || slices.Contains(lost.GetWithout(), id)
+		return !lacked || w.Find(c.GetRevertedWith()).GetRevert().GetCommit() != revert.Id
+	})
 }
 
 // lostUpTo returns the position up to which no commit is a held one's fix. An outage may have failed one round, so it takes two,

@@ -45,6 +45,9 @@ func TestComparisonsTellBadDataFromMissingData(t *testing.T) {
 			policy.Comparisons = []*api.Comparison{{Name: "errors", Command: []string{"check"}, PassIfMissing: c.passIfMissing}}
 			r, asked := newRig(t, 20, policy), 0
 			r.compare = func(q *rollout.Analysis) rollout.Finding {
+				if q.New.Build == statetest.BuildID("v0") {
+					return rollout.Finding{Result: good}
+				}
 				if both := slices.ContainsFunc(q.New.Hosts,
 					func(h string) bool { return slices.Contains(q.Old.Hosts, h) }); both != (q.Wave == 3) {
 					t.Errorf("wave %d compares %v with %v", q.Wave, q.New, q.Old)
@@ -52,6 +55,7 @@ func TestComparisonsTellBadDataFromMissingData(t *testing.T) {
 				asked++
 				return rollout.Finding{Result: c.results[min(asked, len(c.results))-1], Saw: "what it saw", Unusable: c.unusable}
 			}
+			wantSuccess(t, r.ending(r.ship("v0")))
 			v1 := r.ship("v1")
 			wantCause(t, r.ending(v1), c.cause)
 			if len(v1.Waves) != c.waves ||
@@ -488,18 +492,16 @@ func TestNoAnswerAboutTheStableBuildDoesNotShowThatItKeptALimit(t *testing.T) {
 func TestABadBuildIsBarredByALimitThatNeverHasDataOfTheStableOne(t *testing.T) {
 	mayLackData := fleet.ShallowCopy(byLimit)
 	mayLackData.PassIfMissing = true
-	for spec, rollouts := range map[*api.Comparison]int{mayLackData: 1, byLimit: 3} {
-		r := newGaugeRig(t, spec, 20*time.Second, func(*rig, *host) bool { return false })
-		r.compare = func(q *rollout.Analysis) rollout.Finding {
-			if q.New.Build == q.Old.Build {
-				return rollout.Finding{}
-			}
-			return rollout.Finding{Result: rollout.Bad}
+	r := newGaugeRig(t, mayLackData, 20*time.Second, func(*rig, *host) bool { return false })
+	r.compare = func(q *rollout.Analysis) rollout.Finding {
+		if q.New.Build == q.Old.Build {
+			return rollout.Finding{}
 		}
-		r.land("bad")
-		if r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 }); len(r.Svc().Rollouts)-1 != rollouts {
-			t.Errorf("the bar took %d rollouts, and not %d", len(r.Svc().Rollouts)-1, rollouts)
-		}
+		return rollout.Finding{Result: rollout.Bad}
+	}
+	r.land("bad")
+	if r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 }); len(r.Svc().Rollouts) != 2 {
+		t.Errorf("the bar took %d rollouts", len(r.Svc().Rollouts)-1)
 	}
 }
 
@@ -599,11 +601,23 @@ func TestATimeoutDoesNotPassForTheEmptyAnswerThatALimitAllows(t *testing.T) {
 	}
 }
 
-func TestAQueryThatAlwaysTimesOutForTheStableBuildKeepsNoBuildFromABar(t *testing.T) {
-	r := newRigWhoseQueriesTimeOut(t, func(int) bool { return true })
-	r.land("bad")
-	if r.runFor(7 * time.Minute); r.Svc().Barred(statetest.BuildID("bad")) == nil {
-		t.Errorf("the last rollout ended with %v", r.Svc().Latest().Ending)
+func TestABadBuildIsBarredOnceAQueryAboutTheStableOneIsAnsweredAgain(t *testing.T) {
+	for _, noData := range []rollout.Finding{{}, {Unanswered: true}} {
+		r, ofStable := newGaugeRig(t, byLimit, 20*time.Second, func(*rig, *host) bool { return false }), noData
+		r.compare = func(q *rollout.Analysis) rollout.Finding {
+			if q.New.Build == q.Old.Build {
+				return ofStable
+			}
+			return rollout.Finding{Result: rollout.Bad}
+		}
+		r.land("bad")
+		if r.runFor(7 * time.Minute); len(r.Svc().Bars) > 0 || r.Svc().Stable().Commit != "c1" {
+			t.Errorf("without data, the last rollout ended with %v", r.Svc().Latest().Ending)
+		}
+		ofStable = rollout.Finding{Result: rollout.Good}
+		if r.runFor(6 * time.Minute); r.Svc().Barred(statetest.BuildID("bad")) == nil {
+			t.Errorf("with data, the last rollout ended with %v", r.Svc().Latest().Ending)
+		}
 	}
 }
 

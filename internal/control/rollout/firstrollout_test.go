@@ -22,15 +22,15 @@ func TestAnOutageBarsNothingInAServicesFirstRollouts(t *testing.T) {
 	wantSuccess(t, r.ending(r.ship("v1")))
 }
 
-func TestABadFirstBuildIsRolledBackAtOnceAndBarredAfterFiveMinutes(t *testing.T) {
+func TestABadFirstBuildIsRolledBackAtOnceEachTime(t *testing.T) {
 	r := newRig(t, 4, &api.Policy{WavesPercent: []float64{50, 100}, BakeMs: 5000})
 	r.crashes = is("v1")
 	r.wantEnd(r.ship("v1"), api.Cause_CAUSE_STALLED, 5*time.Second)
 	r.runFor(5 * time.Minute)
 	r.elect()
 	again := r.ship("v1")
-	if r.wantEnd(again, api.Cause_CAUSE_VERDICT, time.Minute); r.Svc().Barred(again.Release.Build) == nil {
-		t.Error("the build is not barred")
+	if r.wantEnd(again, api.Cause_CAUSE_STALLED, time.Minute); r.Svc().Barred(again.Release.Build) != nil {
+		t.Error("the build is barred, although no program has ever run")
 	}
 }
 
@@ -46,7 +46,7 @@ func TestTwoBadBuildsDoNotTakeTurnsInAStagesFirstRollouts(t *testing.T) {
 	for _, o := range r.Svc().Rollouts {
 		tries += int(o.StageIndex)
 	}
-	if cause := r.Svc().Latest().Ending.GetCause(); tries > 4 || cause != api.Cause_CAUSE_VERDICT {
+	if cause := r.Svc().Latest().Ending.GetCause(); tries > 4 || cause != api.Cause_CAUSE_STALLED {
 		t.Errorf("the stage had %d rollouts, and the last ended with %v", tries, cause)
 	}
 }

@@ -1,6 +1,7 @@
 package rollout_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -35,5 +36,30 @@ func TestACommitIsNotNamedForTheFaultOfOneThatReturnsWithIt(t *testing.T) {
 	w.runUntil("a bar", func() bool { return len(w.Svc().Bars) > 0 })
 	if because := w.Svc().CommitByID("b").CulpritBecause; because != "" {
 		t.Error("b was named: ", because)
+	}
+}
+
+// A fault comes back when its fix is reverted by hand, wherever the train then is.
+func TestNoSoundCommitIsNamedForAFaultWhoseFixWasReverted(t *testing.T) {
+	for _, onCanaries := range []bool{false, true} {
+		for _, after := range []time.Duration{0, 10 * time.Second, 20 * time.Second, time.Minute} {
+			t.Run(fmt.Sprint(onCanaries, after), func(t *testing.T) {
+				w := newWorld(t)
+				w.failsOn = func(h *host, t tree) bool { return t.has("broken") && !t.has("fix") && (onCanaries || !w.isCanary(h)) }
+				w.watch = func() {
+					for _, id := range []string{"a", "b", "c"} {
+						if because := w.Svc().CommitByID(id).GetCulpritBecause(); because != "" {
+							t.Fatal(id, " was named: ", because)
+						}
+					}
+				}
+				w.merge("broken fix a")
+				w.runFor(after)
+				w.merge("b")
+				w.push(&api.Commit{Id: "revert-fix", Reverts: []string{"fix"}})
+				w.merge("c")
+				w.runFor(3 * time.Minute)
+			})
+		}
 	}
 }

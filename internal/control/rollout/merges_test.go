@@ -71,6 +71,7 @@ func TestAFixIsAskedForAsSoonAsTheNewestCommitHasFailedOnTopOfACulprit(t *testin
 func TestAFixIsAskedForAlthoughNoCulpritCanBeNamed(t *testing.T) {
 	r := newRig(t, 3, nil)
 	r.crashes = is(commits(0, 12)...)
+	wantSuccess(t, r.ending(r.ship("by hand")))
 	r.mergeAndBuild("c0") // It has no parent that has succeeded.
 	r.runUntil("a failure", func() bool { return r.Svc().Line().Head().Failing() })
 	r.mergeAndBuild(commits(1, 12)...)

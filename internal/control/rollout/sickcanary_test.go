@@ -28,3 +28,32 @@ func TestASickCanaryThatJoinsALoneOneDoesNotCompleteAConviction(t *testing.T) {
 		})
 	}
 }
+
+// The group in which a commit has first lost may be busy when its second round is due.
+func TestTheControlRunsWhereTheSuspectHasFirstLost(t *testing.T) {
+	for _, every := range []time.Duration{2 * time.Second, 3 * time.Second, 4 * time.Second} {
+		t.Run(fmt.Sprint(every), func(t *testing.T) {
+			w := newWorld(t)
+			w.merge("bad")
+			trial := func() *api.Trial { return w.Svc().CommitByID("bad").Trial }
+			var firstLostOn, controls []string
+			w.watch = func() {
+				if trial().GetLosses() != 1 {
+					return
+				}
+				for _, run := range w.Svc().CurrentCanaryRuns() {
+					if firstLostOn = trial().LostOn; run.Trial == "bad" && run.Control {
+						controls = run.Hosts
+					}
+				}
+			}
+			for i := 0; i < 100 && trial().GetLosses() < 2; i++ {
+				w.merge(fmt.Sprint("c", i))
+				w.runFor(every)
+			}
+			if trial().GetLosses() < 2 || !slices.Contains(controls, firstLostOn[0]) {
+				t.Errorf("it first lost on %v, which may be sick, and the next control ran on %v", firstLostOn, controls)
+			}
+		})
+	}
+}

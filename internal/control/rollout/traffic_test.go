@@ -181,7 +181,10 @@ func TestAnOutageBarsNothingWhereTheDeadlineLeavesNoRoomForAControl(t *testing.T
 	}
 	r.runUntil("c2 live", func() bool { return r.stageOf("c2") == "live" })
 	r.mergeAndBuild("bad")
-	r.runUntil("a bar for a bad build", func() bool { return len(r.Svc().Bars) > 0 })
+	for range 3 { // A bad build looks the same, and is rolled back each time.
+		r.untilWave(1)
+		r.wantEnd(r.Svc().Running(), api.Cause_CAUSE_STALLED, 20*time.Second)
+	}
 }
 
 func TestOneOutageDoesNotBarTheFixForABuildWhoseTrafficWasWorse(t *testing.T) {

@@ -55,8 +55,14 @@ func (k *canaries) trialOf(svc *state.Service, job judge.Job, available []*canar
 	offered := func(g *canaryGroup) bool { return slices.Contains(available, g) }
 	free := func(g *canaryGroup) bool { return g.free && offered(g) }
 	candidates := slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return g.Borrowed || !g.hosts.Intersects(eligible) })
+	// After one loss the control must run where the suspect has failed, or two sick hosts could have it named.
+	retried := roaring.New()
+	if job.Trial.LostInARow == 1 {
+		retried = roaring.And(eligible, k.state.HostsNamed(job.Trial.LastFailedOn))
+	}
 	slices.SortStableFunc(candidates, func(a, b *canaryGroup) int {
-		return cmp.Or(trueFirst(a.hosts.Intersects(near), b.hosts.Intersects(near)), trueFirst(free(a), free(b)), trueFirst(offered(a), offered(b)))
+		return cmp.Or(trueFirst(a.hosts.Intersects(retried), b.hosts.Intersects(retried)),
+			trueFirst(a.hosts.Intersects(near), b.hosts.Intersects(near)), trueFirst(free(a), free(b)), trueFirst(offered(a), offered(b)))
 	})
 	hosts := roaring.New()
 	for _, g := range candidates {
