@@ -71,3 +71,8 @@ An outage that fails no request on most of the control's hosts during the early 
 Where the bakes fill the deadline there is no time for a control, and relays compare nothing between two rollouts. So a long outage and a bad build look the same. Never to bar there would send a bad build to every host
 every five minutes, and a shorter bake would break P6. By reading, the outage bars only on hosts with under about 13 requests a second: a busier host's past is all outage after five minutes, so the build is no worse than that.
 With several waves and no time for the watch, a build that harms its control is never barred. `knownbugs` has both cases, in the leader's tests.
+
+## The pause is no proof
+
+One long outage no longer bars where the bakes fill the deadline, since [a bar needs a witness](../a-bar-needs-a-witness.md). A control that has had no request is no witness either. A build that cannot be judged is tried less and less often.
+`TestNoOutageBarsABuildForLastingLong` and `TestABuildThatCannotBeJudgedIsTriedLessAndLessOften` show these. Two outages, and a bad build that is never barred, are left, and `knownbugs/run T11` shows both.

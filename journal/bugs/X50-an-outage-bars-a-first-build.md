@@ -1,6 +1,6 @@
 # X50. One outage barred a sound build in a service's first rollout
 
-Partly fixed: an outage of over five minutes still does. `knownbugs/run X50` shows that.
+Fixed. The last section has the fix of what was left at first.
 
 ## How it showed
 
@@ -52,3 +52,8 @@ Every scenario of `check/trains`, and all in `check/fleet` that were read, begin
 
 A third person read the two mends, and found no fault. Each pause counts from an ending in the past, so no gate stays shut. A stall under other settings is only left out,
 so a bad build is barred five minutes after its settings last changed. Both are decisions of the leader, and change no replay.
+
+## The pause is no proof
+
+The rest is fixed: failures in a stage's first rollout never bar, since [a bar needs a witness](../a-bar-needs-a-witness.md), which has the cost. `TestNoOutageBarsABuildForLastingLong` shows it.
+Two tests demanded the bar after five minutes, and now demand a rollback without one.

@@ -1,6 +1,6 @@
 # X70. In an upgrade from version 0.1.0, one outage barred a sound agent
 
-Partly fixed: it now takes two. See "What is left". It is what [W37](W37-outage-bars-a-sound-agent.md) had left.
+Fixed: see the last section. It is what [W37](W37-outage-bars-a-sound-agent.md) had left.
 
 ## How it showed
 
@@ -36,3 +36,9 @@ By reading, no faulty agent succeeds or is started for ever. Both versions clean
 
 One more cost was found. A rollout stalls after 120 s without progress, and a first wave of one host needs a second host to fail after the first. In the leader's test rig, hosts that each took 59 s to fail
 brought a verdict, and at 62 s the rollout stalled. By reasoning a host now takes 55 to 60 s. So such an agent may be rolled back without a bar. This was not tried on real processes.
+
+## No answer is no witness
+
+The file `put-off` went with the support for 0.1.0, and one outage was enough again. Now a trial without a permit is put off unless the agent before has got one. That needs no memory.
+An agent that can never connect is then, beside one of 0.1.0, started again and again in its first wave, until its rollout ends without a bar. `TestATrialIsPutOffIfTheAgentBeforeCannotAsk` was the reproduction.
+This was not run with the real binary of 0.1.0.

@@ -66,3 +66,8 @@ Each of the tests above fails on the code before the fix. The changed test is as
 - A second outage that begins in the rollout after the pause still bars. Nothing tells it from a fault that shows only on every host, or that harms the old ones.
 - So can a single one that lasts, if the comparison looks back further than the pause, as in X74.
 - So can one in which the stable build has no data, if that lasts through the pause, or if the answer is empty and it has never had to pass that query on data ([X147](X147-no-answer-passed-for-a-kept-limit.md), [X186](X186-a-timeout-passed-for-an-empty-answer.md)).
+
+## The pause is no proof
+
+A new command, a first rollout and a stable build without data no longer let one outage bar, since [a bar needs a witness](../a-bar-needs-a-witness.md). `TestNoOutageBarsABuildForLastingLong` shows the three.
+Two outages, and a query that looks back further than its file says, are left.

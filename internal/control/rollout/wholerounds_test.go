@@ -17,11 +17,17 @@ func (w *world) revertAfter(d time.Duration) {
 func TestTheRevertOfOneCulpritIsNotTriedAsTheFixOfTheNext(t *testing.T) {
 	w := newWorld(t)
 	w.revertAfter(2 * time.Minute)
-	w.merge("bad1 bad2 bad3 a")
-	w.runUntil("two reverts", func() bool { return len(w.reverted) == 2 })
-	if w.runFor(2 * time.Second); len(w.reverted) != 3 {
-		t.Errorf("the last revert waits for more rounds, after %v", w.Svc().CommitByID("bad3").Trial.Last)
+	w.watch = func() {
+		for _, e := range w.Svc().Line() {
+			if round := e.Trial.GetOpen(); e.Convicted && e.AwaitsFix && round != nil && !round.Whole && round.Companion == "" {
+				if round.Began.FleetMs >= e.Revert.GetDecided().GetFleetMs() {
+					t.Fatalf("after the reverts of %v, that of %s waits for another ordinary round", w.reverted, e.Id)
+				}
+			}
+		}
 	}
+	w.merge("bad1 bad2 bad3 a")
+	w.runUntil("three reverts", func() bool { return len(w.reverted) == 3 })
 }
 
 func TestOnABusyBranchARevertWaitsForOneWholeRound(t *testing.T) {

@@ -4,16 +4,17 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
-func TestBugT11ALongOutageBarsASoundBuildIfOneWaveFillsTheDeadline(t *testing.T) {
-	r := newTrafficRig(t, 100)
-	r.Svc().Spec.Policy.DeadlineMs = 60_000
-	// The hosts all switch at once, so none stands for the control. Their pasts are still mostly from before the outage.
-	r.serveTraffic(func(h *host) bool { return h.serving.GetCommit() == "sound" })
+func TestBugT11AnOutageInEachOfTwoLastWavesBarsASoundBuild(t *testing.T) {
+	r := newTrafficRig(t, 25, 100)
+	isSound := func(release *api.Release) bool { return release.Commit == "sound" }
+	r.serveTraffic(func(*host) bool { return len(r.Svc().Rollouts) <= 3 && r.allHave(isSound) })
 	r.mergeAndBuild("sound")
 	if r.runFor(10 * time.Minute); len(r.Svc().Bars) > 0 {
-		t.Errorf("one outage has brought %v", r.Svc().Bars)
+		t.Errorf("two outages have brought %v", r.Svc().Bars)
 	}
 }
 

@@ -1,0 +1,30 @@
+# K12, M6. A commit is reverted although its fix is on the branch
+
+Narrowed. Found by a reader of the journal (a model).
+
+## How it showed
+
+In the leader's tests, `x`, `y` and `z` work only together. `x` was reverted if a bad commit lay among them, and also if an outage failed both sides of the round that had all three.
+
+## Cause
+
+The one round of the whole branch had the bad commit too. And it counted as tried whenever its suspect's side failed, whatever the control did.
+
+## Fix
+
+A whole round counts only if it is lost. If three or more other commits are held, it is repeated without each in turn (`judge/whole.go`). The place in that series follows from the last round, so nothing more is stored.
+We first also let a later commit's whole round lack earlier culprits. That was needless: no commit is named while it lacks an earlier one that is still on the branch.
+
+## Cost
+
+A revert takes one more round for each other held commit, once there are three. No train waits for it.
+
+## What is left
+
+- Two bad commits among those that need each other. To cover any number takes a round for every subset.
+- A fix that comes late. At the moment of a revert, the newest commit is untried. In one history it is the fix, and in the other it is not. On a busy branch there always is such a commit, so to wait for it is never to revert.
+- An outage that fails only the trees with the fix, twice. That is [X73](X73-an-outage-that-only-the-suspect-feels.md)'s pair.
+
+## Tests
+
+`TestABadCommitDoesNotHideThatThreeOthersWorkTogether`, `TestAnOutageDoesNotUseUpTheRoundOfTheWholeBranch`, and `knownbugs/run K12`.
