@@ -67,6 +67,7 @@ day and a 10 GB program.
 |---|---|
 | [builders](builders.md) | Racing to report a commit, and whose fault a failed build is. |
 | [trains](trains.md) | When the next build is chosen, and what follows a bad one. |
+| [a-bar-needs-a-witness](a-bar-needs-a-witness.md) | Why no pause is proof that an outage has ended, and which histories of blame cannot be told apart. |
 | [abandoned-stable](abandoned-stable.md) | Holding the train while hosts have given up on the stable build, without holding its fix. |
 | [several-faults](several-faults.md) | Finding the sound commits among bad ones, and when a failed build is blamed. |
 | [reverts](reverts.md) | Reverting a culprit exactly once, with git as the only record; what goes with it; and building the rest without it. |

@@ -12,16 +12,16 @@ The one round of the whole branch had the bad commit too. And it counted as trie
 
 ## Fix
 
-A whole round counts only if it is lost. If three or more other commits are held, it is repeated without each in turn (`judge/whole.go`). The place in that series follows from the last round, so nothing more is stored.
+A whole round counts only if it is lost. If three to five other commits are held, it is repeated without each in turn (`judge/whole.go`). The place in that series follows from the last round, so nothing more is stored.
 We first also let a later commit's whole round lack earlier culprits. That was needless: no commit is named while it lacks an earlier one that is still on the branch.
 
 ## Cost
 
-A revert takes one more round for each other held commit, once there are three. No train waits for it.
+A revert takes one more round for each other held commit, if there are three to five. No train waits for it. Without that bound, the first of 30 bad commits was not reverted in 15 minutes.
 
 ## What is left
 
-- Two bad commits among those that need each other. To cover any number takes a round for every subset.
+- Two bad commits among those that need each other, or more than six held commits. To cover any number takes a round for every subset.
 - A fix that comes late. At the moment of a revert, the newest commit is untried. In one history it is the fix, and in the other it is not. On a busy branch there always is such a commit, so to wait for it is never to revert.
 - An outage that fails only the trees with the fix, twice. That is [X73](X73-an-outage-that-only-the-suspect-feels.md)'s pair.
 

@@ -57,7 +57,7 @@ func (w *walk) planRound(e *Entry) {
 	case last.Outcome == api.Round_OUTCOME_PASSED && last.Companion == e.Id && t.Held != nil:
 		e.Next = &Wanted{w.roundOn(control, e, e), ended} // It has passed without its dependants, and is to do so again.
 		return
-	case w.needsLastChance(e):
+	case w.lastChance(e) != nil:
 		e.Next = &Wanted{round, ended}
 	case t.Held == nil || t.LostInARow < lossesToName || round.MayBeFixed:
 		e.Next = &Wanted{round, ended}

@@ -9,61 +9,103 @@ import (
 
 // Faults and fixes can be so entangled that nothing passes with only some of them. A whole round tries the branch as it is. The oldest
 // commit that is left out has one when the branch has gone quiet, and when leaving commits out has not helped. Each has one just
-// before it is reverted, if others are held too.
+// before it is reverted, if others are held too. One of those may be bad in earnest, so it is then repeated without each in turn.
+
+// maxLeftOutInTurn bounds those repeats. Among more held commits it is unlikely that only one is bad, and no revert would come in time.
+const maxLeftOutInTurn = 5
 
 // wholeRound returns such a round to take the place of an entry's usual one, or nil if none is called for.
 func (w *walk) wholeRound(e *Entry, usual *api.Round) *api.Round {
-	oldest := slices.IndexFunc(w.line, func(other *Entry) bool { return other.Out && other.OnTrial })
-	lastChance := w.needsLastChance(e)
-	if !lastChance && (!e.Out || w.line[oldest] != e) {
+	if !e.Out {
 		return nil
 	}
-	tree, tip := w.wholeTree(e)
-	head, id := w.line.Head(), fleet.TreeID(tree)
-	stuck := tip.Seen.GetFleetMs() <= e.Trial.Last.Began.GetFleetMs() || head != nil && head.Failing()
-	if !lastChance && (!stuck || id == e.Trial.TriedWhole || id == fleet.TreeID(usual.Suspect.Tree)) {
+	tree, oldest := w.lastChance(e), slices.IndexFunc(w.line, func(other *Entry) bool { return other.Out && other.OnTrial })
+	if tree == nil && w.line[oldest] == e {
+		trees, head := w.wholeTrees(e), w.line.Head()
+		stuck := w.Find(trees[0].Commit).Seen.GetFleetMs() <= e.Trial.Last.Began.GetFleetMs() || head != nil && head.Failing()
+		if stuck && lastTried(e, trees) < 0 && fleet.TreeID(trees[0]) != fleet.TreeID(usual.Suspect.Tree) {
+			tree = trees[0]
+		}
+	}
+	if tree == nil {
 		return nil
 	}
 	return &api.Round{
 		Number: usual.Number, Settings: usual.Settings, Control: usual.Control, Suspect: &api.Round_Side{Tree: tree},
-		Reach: tip.Seq, Whole: true, MayBeFixed: true, OnHosts: w.HasCanaries,
+		Reach: w.Find(tree.Commit).Seq, Whole: true, MayBeFixed: true, OnHosts: w.HasCanaries,
 	}
 }
 
-// needsLastChance reports whether a whole round is all that an entry's revert lacks. One that an outage may have failed does not count.
-func (w *walk) needsLastChance(e *Entry) bool {
-	isHeldToo := func(other *Entry) bool {
-		return other != e && other.Out && other.Trial.GetHeld() != nil && !w.noPassCanFree(other)
+// lastChance returns the tree of an entry's next whole round, if such rounds are all that its revert lacks, and otherwise nil.
+// A round that an outage may have failed does not count.
+func (w *walk) lastChance(e *Entry) *api.Tree {
+	if !w.MayRevert || !e.Out || !e.Convicted || e.AwaitsFix {
+		return nil
 	}
-	if !w.MayRevert || !e.Out || !e.Convicted || e.AwaitsFix || w.noPassCanFree(e) || !slices.ContainsFunc(w.line, isHeldToo) {
-		return false
+	others := w.heldToo(e)
+	if len(others) == 0 {
+		return nil
 	}
-	if last := e.Trial.Last; last.Whole {
+	trees := w.wholeTrees(e)
+	next := lastTried(e, trees) + 1
+	if last := e.Trial.Last; last.Whole { // The branch may have grown since.
 		conflicted := last.Suspect.Result == api.CanaryRun_RESULT_CANCELLED && last.Suspect.Build == ""
-		return last.Outcome == api.Round_OUTCOME_VOID && !conflicted
+		next = 1 + slices.IndexFunc(others, func(other *Entry) bool { return slices.Contains(last.Suspect.Tree.Without, other.Id) })
+		if last.Outcome != api.Round_OUTCOME_VOID || conflicted {
+			next++
+		}
 	}
-	tree, _ := w.wholeTree(e)
-	return fleet.TreeID(tree) != e.Trial.TriedWhole && !slices.Contains(tree.Without, e.Id)
+	if next >= len(trees) {
+		return nil
+	}
+	return trees[next]
+}
+
+// lastTried returns the index of the tree with which an entry has last lost a whole round, or -1.
+func lastTried(e *Entry, trees []*api.Tree) int {
+	return slices.IndexFunc(trees, func(tree *api.Tree) bool { return fleet.TreeID(tree) == e.Trial.TriedWhole })
+}
+
+// heldToo returns the other held commits that a whole round would try together with an entry, oldest first.
+func (w *walk) heldToo(e *Entry) []*Entry {
+	lacked := w.wholeTree(e, nil).Without
+	return slices.DeleteFunc(slices.Clone(w.line), func(other *Entry) bool {
+		return other == e || !other.Out || other.Trial.GetHeld() == nil || anyOf(lacked, []*Entry{e, other})
+	})
+}
+
+// wholeTrees returns the branch as it is, and then without each other held commit that a revert waits for. With only two others, those
+// are the rounds with a companion.
+func (w *walk) wholeTrees(e *Entry) []*api.Tree {
+	trees, others := []*api.Tree{w.wholeTree(e, nil)}, w.heldToo(e)
+	for _, other := range others {
+		if len(others) > 2 && len(others) <= maxLeftOutInTurn && e.Convicted && other.Seq <= w.lastPossibleFix(e) {
+			trees = append(trees, w.wholeTree(e, other))
+		}
+	}
+	return trees
 }
 
 // awaitsWholeRound reports whether a convicted commit has a whole round to come.
 func (w *walk) awaitsWholeRound(e *Entry) bool {
-	return e.Convicted && (e.Trial.Open.GetWhole() || e.Next != nil && e.Next.Round.Whole || w.needsLastChance(e))
+	return e.Convicted && (e.Trial.Open.GetWhole() || e.Next != nil && e.Next.Round.Whole || w.lastChance(e) != nil)
 }
 
-// wholeTree returns the tree of an entry's whole round, and its newest commit.
-func (w *walk) wholeTree(e *Entry) (tree *api.Tree, tip *Entry) {
-	tree, tip = &api.Tree{}, e
+// wholeTree returns the tree of an entry's whole round. It lacks except, unless that is nil.
+func (w *walk) wholeTree(e, except *Entry) *api.Tree {
+	tree, tip := &api.Tree{}, e
 	isLacked := func(id string) bool { return slices.Contains(tree.Without, id) }
 	for _, other := range w.line {
-		if other.Out && (w.noPassCanFree(other) || slices.ContainsFunc(other.Hold.Needs, isLacked)) {
+		lacked := other == except || other.Out && (w.noPassCanFree(other) || slices.ContainsFunc(other.Hold.Needs, isLacked))
+		if lacked {
 			tree.Without = append(tree.Without, other.Id)
-		} else if !other.Stopped {
+		}
+		if other == except || !lacked && !other.Stopped {
 			tip = other
 		}
 	}
 	tree.Commit, tree.Without = tip.Id, slices.DeleteFunc(tree.Without, func(id string) bool { return w.Find(id).Seq > tip.Seq })
-	return tree, tip
+	return tree
 }
 
 // noPassCanFree reports whether a commit would stay out even if a round with it passed.

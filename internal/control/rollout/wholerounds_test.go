@@ -67,6 +67,21 @@ func (w *world) wantEntangledLive(busy bool) {
 	}
 }
 
+func TestABadCommitDoesNotHideThatThreeOthersWorkTogether(t *testing.T) {
+	for _, merged := range []string{"x bad y z", "x y bad z"} {
+		for _, busy := range []bool{false, true} {
+			t.Run(fmt.Sprint(merged, " busy=", busy), func(t *testing.T) {
+				w := newWorld(t)
+				w.revertAfter(time.Minute)
+				w.failsWhen(func(t tree) bool { return t.hasBad() || t.isEntangled() })
+				w.merge(merged)
+				w.wantEntangledLive(busy)
+				w.runUntil("the bad commit's revert", func() bool { return slices.Contains(w.reverted, "bad") })
+			})
+		}
+	}
+}
+
 // Outages fail both sides of the first rounds that have all three commits.
 func TestAnOutageDoesNotUseUpTheRoundOfTheWholeBranch(t *testing.T) {
 	for _, busy := range []bool{false, true} {
