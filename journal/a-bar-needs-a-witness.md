@@ -12,14 +12,14 @@ Where no stable build could be compared with a failing one, a second failure fiv
 | A longer pause | Not built. An outage can outlast any. |
 | Bar only beside a control | Not built. It would end T3, T11 and X71 whole. But a build that crashes under traffic, or under `stop-first`, or once every host has it, is an ordinary bad build, and would reach clients again and again. That is against P5, and far likelier than two outages in step with two rollouts. |
 | Bars that run out | Not built. It is the same, with a longer pause, and P5 lets only an admin lift a bar. |
-| **Bar only if the stable build has been seen to do well, beside the new one or between two of its failures** | Chosen. It takes four exceptions out, and stores nothing. |
+| **Bar only if the stable build has been seen to do well, beside the new one or between two of its failures** | Chosen. It takes three exceptions out, and stores nothing. The fourth had to stay for a later stage's first rollout (X50). |
 
 Without that witness a build is rolled back as soon as before, its rollout ends as stalled, no commit is named, and the train tries again. So the harm of an outage ends by itself.
 If the stable build has clients to lose, the pause grows to half of the time since the first stall, from five minutes up to 20. The bound is for P9. A new commit does not wait for it.
 
 ## Cost
 
-A bad build without a witness is never barred: one that is a stage's first, or whose bakes fill the deadline, or that fails a limit of which the stable build has no data. Its commit is not named,
+A bad build without a witness is never barred: one that is a service's first, or whose bakes fill the deadline, or that fails a limit of which the stable build has no data. Its commit is not named,
 `where --wait` goes on waiting, and settings that fail in the same way are not rejected. A sound commit ships up to 20 minutes after a long outage, where that was five.
 A command that is new to the service is now run for the stable build too, before a rollback.
 

@@ -13,6 +13,7 @@ A commit that had been overtaken got no guard.
 ## Fix
 
 One that is held by order gets the guard of the policy, as it would before being overtaken.
+One that a trial holds gets none, since later trees must still be built for it to be tried with its fix. `where` and `status` say that those wait for it.
 
 ## Cost
 
@@ -20,4 +21,4 @@ None.
 
 ## Test
 
-`TestOnceHoldingIsOffLaterCommitsAreSaidToWait` in internal/control/state.
+`TestOnceHoldingIsOffLaterCommitsAreSaidToWait` in internal/control/state, and `TestOnceHoldingIsOffLaterCommitsAreSaidToWaitForACulprit` in internal/control/rollout.

@@ -1,6 +1,6 @@
 # X50. One outage barred a sound build in a service's first rollout
 
-Fixed. The last section has the fix of what was left at first.
+Partly fixed: in a later stage's first rollouts, an outage of over five minutes still does. `knownbugs/run X50` shows that.
 
 ## How it showed
 
@@ -55,5 +55,8 @@ so a bad build is barred five minutes after its settings last changed. Both are 
 
 ## The pause is no proof
 
-The rest is fixed: failures in a stage's first rollout never bar, since [a bar needs a witness](../a-bar-needs-a-witness.md), which has the cost. `TestNoOutageBarsABuildForLastingLong` shows it.
-Two tests demanded the bar after five minutes, and now demand a rollback without one.
+Failures in a service's first rollout now never bar, since [a bar needs a witness](../a-bar-needs-a-witness.md), which has the cost. `TestNoOutageBarsABuildForLastingLong` shows it.
+One test demanded the bar after five minutes, and now demands a rollback without one.
+
+The same was tried for later stages, and undone. Nine of the seeds in `explore`'s tests then broke P9. In the four that were read, a bad build passed the first stage, and was tried in the next for ever, so that stage ran nothing.
+A full fix would offer it the release before, whose success would be the witness.

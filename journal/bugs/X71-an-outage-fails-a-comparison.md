@@ -69,5 +69,5 @@ Each of the tests above fails on the code before the fix. The changed test is as
 
 ## The pause is no proof
 
-A new command, a first rollout and a stable build without data no longer let one outage bar, since [a bar needs a witness](../a-bar-needs-a-witness.md). `TestNoOutageBarsABuildForLastingLong` shows the three.
-Two outages, and a query that looks back further than its file says, are left.
+A new command, a service's first rollout and a stable build without data no longer let one outage bar, since [a bar needs a witness](../a-bar-needs-a-witness.md). `TestNoOutageBarsABuildForLastingLong` shows the three.
+Two outages, and a query that looks back further than its file says, are left. So is X50.

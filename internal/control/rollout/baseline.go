@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,8 +26,9 @@ func baseline(svc *state.Service, of *api.Rollout) *api.Stamp {
 		_, gaveWay := svc.GaveWayAt(r) // A bare majority's ending does not say how far the build came.
 		switch {
 		case r.StageIndex != of.StageIndex:
-		case r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED || fleet.Millis(began.FleetMs)-leftHostsAt(svc, r) >= marksLast:
+		case r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED && r.Withdrawal == nil:
 			return began
+		case fleet.Millis(began.FleetMs)-leftHostsAt(svc, r) >= marksLast:
 		case gaveWay || mayHaveLeftMark(r):
 			began = r.Accepted
 		}
@@ -39,15 +41,15 @@ func leftHostsAt(svc *state.Service, r *api.Rollout) time.Duration {
 	if at, gaveWay := svc.GaveWayAt(r); gaveWay {
 		return at
 	}
-	return fleet.Millis(r.Ending.Ended.FleetMs)
+	return fleet.Millis(cmp.Or(r.Withdrawal.GetCommitted(), r.Withdrawal.GetOrdered(), r.Ending.Ended).FleetMs)
 }
 
 func hasFreshBaseline(svc *state.Service, r *api.Rollout) bool {
 	return baseline(svc, r).FleetMs == r.Accepted.FleetMs
 }
 
-// mayHaveLeftMark reports whether a rollout that has not succeeded may show in its hosts' figures. Its build did badly, or an operator
-// may have thought so, or it was on every host without having passed there.
+// mayHaveLeftMark reports whether a rollout that has failed or been withdrawn may show in its hosts' figures. Its build did badly, or an
+// operator may have thought so, or it was on every host without having passed there.
 func mayHaveLeftMark(r *api.Rollout) bool {
 	byJudgement := []api.Cause{api.Cause_CAUSE_VERDICT, api.Cause_CAUSE_OPERATOR, api.Cause_CAUSE_ABORTED}
 	return len(r.Waves) > 0 && (state.InLastWave(r) || r.Ending.WorseWithoutControl || slices.Contains(byJudgement, r.Ending.Cause))
@@ -103,7 +105,7 @@ func (p *progress) outageMayExplainComparison() bool {
 	// An early wave tends to take the same hosts as the one before it, and so inherits its marks.
 	marked := !hasFreshBaseline(p.svc, p.Rollout) && slices.ContainsFunc(p.Policy.Comparisons, seesEarlierBuilds)
 	hasControl := !state.InLastWave(p.Rollout) && !p.limits.mayBeBrokenBeside() && !marked
-	return p.Previous == nil || !hasControl && !(p.followsPause() && p.limits.keptAlone())
+	return p.isSparedAsFirst() || !hasControl && !(p.followsPause() && p.limits.keptAlone())
 }
 
 // followsPause reports whether the rollout's commits have stalled before, and the stable release has since run alone for so long that

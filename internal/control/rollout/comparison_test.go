@@ -677,3 +677,22 @@ func TestABuildIsNotComparedWithAnOutageLongPast(t *testing.T) {
 		t.Errorf("the bad build's rollout ended with %v", r.Svc().Latest().Ending)
 	}
 }
+
+// The first commit goes bad after its success, and is rolled back. The next has the same fault from its start.
+func TestABuildIsNotComparedWithTheTimeOfAWithdrawnOne(t *testing.T) {
+	aged := false
+	r := newGaugeRig(t, byRatio, 3*time.Minute, func(r *rig, _ *host) bool {
+		return aged && r.allHave(func(release *api.Release) bool { return release.Commit != "c1" })
+	})
+	r.land("bad")
+	r.untilShipped("bad")
+	withdrawn := r.Svc().Latest()
+	aged = true
+	r.runFor(6 * time.Minute)
+	r.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: withdrawn.Id}}})
+	r.runUntil("the withdrawal", func() bool { return withdrawn.Withdrawal != nil })
+	r.land("on-top")
+	r.Must(thawOrder())
+	r.untilWave(1)
+	wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_STALLED)
+}

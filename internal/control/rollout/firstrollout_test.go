@@ -46,7 +46,7 @@ func TestTwoBadBuildsDoNotTakeTurnsInAStagesFirstRollouts(t *testing.T) {
 	for _, o := range r.Svc().Rollouts {
 		tries += int(o.StageIndex)
 	}
-	if cause := r.Svc().Latest().Ending.GetCause(); tries > 4 || cause != api.Cause_CAUSE_STALLED {
+	if cause := r.Svc().Latest().Ending.GetCause(); tries > 4 || cause != api.Cause_CAUSE_VERDICT {
 		t.Errorf("the stage had %d rollouts, and the last ended with %v", tries, cause)
 	}
 }

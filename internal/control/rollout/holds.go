@@ -15,22 +15,33 @@ import (
 func explainHold(svc *state.Service, e *judge.Entry) string {
 	switch e.HoldReason() {
 	case api.Hold_REASON_ORDER:
-		return fmt.Sprintf("%s holds it (%s), until `fleetwave free %s`. %s", e.HoldOrder.By, e.HoldOrder.Reason, fleet.Short(e.Id), whoWaits(e))
+		return fmt.Sprintf("%s holds it (%s), until `fleetwave free %s`. %s", e.HoldOrder.By, e.HoldOrder.Reason, fleet.Short(e.Id), whoWaits(svc, e))
 	case api.Hold_REASON_NEEDS:
 		if len(e.RevertedNeeds) > 0 {
 			return fmt.Sprintf("it needs %s, which has been reverted: revert it too or, if it can ship as the branch is, run `fleetwave free %s`. %s",
-				fleet.ShortIDs(e.RevertedNeeds), fleet.Short(e.Id), whoWaits(e))
+				fleet.ShortIDs(e.RevertedNeeds), fleet.Short(e.Id), whoWaits(svc, e))
 		}
 		return fmt.Sprintf("it needs %s, which is left out, and ships when that does", fleet.ShortIDs(e.Hold.Needs))
 	case api.Hold_REASON_RETURNING:
 		return "it has been freed, and ships with the next build that passes"
 	}
 	for _, id := range e.Lacks {
-		if other := svc.Line().Entry(svc.CommitByID(id)); other != nil && other.Hold.GetGuard() != api.Hold_GUARD_UNSPECIFIED {
+		if other := svc.Line().Entry(svc.CommitByID(id)); other != nil && (other.Hold.GetGuard() != api.Hold_GUARD_UNSPECIFIED || other == heldFromBefore(svc, e)) {
 			return fmt.Sprintf("it must not overtake commit %[1]s: see `fleetwave where %[1]s`", fleet.Short(id))
 		}
 	}
 	return "it must not overtake an earlier commit"
+}
+
+// heldFromBefore returns a commit that an entry lacks and must wait for, because it was left out while the service still allowed that.
+// It returns nil if there is none.
+func heldFromBefore(svc *state.Service, e *judge.Entry) *judge.Entry {
+	for _, id := range e.Lacks {
+		if other := svc.Line().Entry(svc.CommitByID(id)); other.HoldReason() == api.Hold_REASON_LOST && !fleet.HoldsCommits(svc.Spec.Source) && state.Unpushed(e) {
+			return other
+		}
+	}
+	return nil
 }
 
 // whatEndsAHold says, on a line of its own, what becomes of a commit that has lost a round. It is empty for any other.
@@ -38,16 +49,20 @@ func whatEndsAHold(svc *state.Service, e *judge.Entry) string {
 	if e.HoldReason() != api.Hold_REASON_LOST {
 		return ""
 	}
-	ends := fmt.Sprintf("\n%s It is tried again, and ships once it passes, or after `fleetwave free %s`.", whoWaits(e), fleet.Short(e.Id))
+	ends := fmt.Sprintf("\n%s It is tried again, and ships once it passes, or after `fleetwave free %s`.", whoWaits(svc, e), fleet.Short(e.Id))
 	if src := svc.Spec.Source; fleet.RevertsCulprits(src) && !svc.BuildsElsewhere() && e.Revert.GetRefusal() == "" {
 		ends += fmt.Sprintf(" It is reverted if it still fails %v after it first did.", fleet.RevertAfter(src))
 	}
 	return ends
 }
 
-func whoWaits(e *judge.Entry) string {
+func whoWaits(svc *state.Service, e *judge.Entry) string {
 	const wait = "Later commits wait for it, since "
-	switch e.Hold.Guard {
+	guard := e.Hold.Guard
+	if guard == api.Hold_GUARD_UNSPECIFIED && !fleet.HoldsCommits(svc.Spec.Source) {
+		guard = api.Hold_GUARD_POLICY // Trees without it are still built, to try it on, but none of them ships.
+	}
+	switch guard {
 	case api.Hold_GUARD_POLICY:
 		return wait + "the service does not let Fleetwave leave commits out (source.hold)."
 	case api.Hold_GUARD_IN_ORDER:

@@ -418,3 +418,27 @@ func TestNoCommitShipsUnjudgedToEveryHostAtOnceWhileTheCanariesAreDead(t *testin
 func (r *rig) bakeInWaves() {
 	r.applyChange(func(s *api.Service) { s.Policy.WavesPercent = []float64{34, 100} })
 }
+
+func TestOnceHoldingIsOffLaterCommitsAreSaidToWaitForACulprit(t *testing.T) {
+	w := newWorld(t)
+	w.failsWhen(func(t tree) bool { return t.has("broken") && !t.has("fix") })
+	w.merge("broken a")
+	w.wantLive("a", time.Minute)
+	w.applyChange(func(s *api.Service) {
+		s.Source.OnCulprit, s.Source.RevertAfterMs, s.Source.MaxRevertsPerHour = 0, nil, 0
+	})
+	w.RefusesRefs = true // Builders push no trees for such a service.
+	w.merge("b")
+	w.runFor(time.Minute)
+	w.wantLive("a", 0)
+	for id, want := range map[string]string{"broken": "Later commits wait for it", "b": "broken"} {
+		if why := w.whereIs(id).Explanation; !strings.Contains(why, want) || strings.Contains(why, "which reverts it") {
+			t.Errorf("of %s, where says: %s", id, why)
+		}
+	}
+	if !strings.Contains(w.waitingFor(), "broken") {
+		t.Error("the service is said to wait for ", w.waitingFor())
+	}
+	w.merge("fix")
+	w.wantLive("broken a b fix", 5*time.Minute)
+}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -37,10 +39,20 @@ func (p *progress) outageMayExplainTraffic() bool {
 	return !p.traffic.watch.Controlled && (!stableWasWell || len(p.unexplainedStalls()) == 0)
 }
 
-// outageMayExplainFailures reports whether failures on hosts must bar nothing. A stage's first rollout has no stable release to show
-// whether any program could have run.
+// outageMayExplainFailures reports whether failures on hosts must bar nothing.
 func (p *progress) outageMayExplainFailures() bool {
-	return p.Previous == nil && p.failedOnHosts(p.accusers()) != ""
+	return p.failedOnHosts(p.accusers()) != "" && p.isSparedAsFirst()
+}
+
+// isSparedAsFirst reports whether the stage has no stable release to show whether any program could have run. A later stage cannot leave
+// that open for ever: only a verdict takes the release out of the earlier ones, and lets the one before it through. There a pause must do.
+func (p *progress) isSparedAsFirst() bool {
+	if p.Previous != nil {
+		return false
+	}
+	// Other settings may have been the cause of an earlier failure.
+	earlier := slices.DeleteFunc(p.unexplainedStalls(), func(r *api.Rollout) bool { return !proto.Equal(r.Release.Run, p.Release.Run) })
+	return p.StageIndex == 0 || len(earlier) == 0 || p.soonAfter(earlier[len(earlier)-1])
 }
 
 func (p *progress) soonAfter(stalled *api.Rollout) bool {

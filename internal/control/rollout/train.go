@@ -346,7 +346,9 @@ func (t *term) listHosts(hosts *roaring.Bitmap) string {
 // whyNotReady says what must happen before the train can take a commit.
 func (t *train) whyNotReady(svc *state.Service, e *judge.Entry, gated bool) wait {
 	fault := e.Fault
-	switch {
+	switch held := heldFromBefore(svc, e); {
+	case held != nil:
+		return t.whyNotReady(svc, held, gated)
 	case e.Out || e.Stopped || e.Provisional && !e.Failing() && t.canaries.cleared(svc, e):
 		fault = cmp.Or(firstInTheWay(svc, e), fault, e)
 	case e.Failing() && (fault == nil || e.OnTrial):
