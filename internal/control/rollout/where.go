@@ -218,6 +218,8 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 			explanation += "\n" + why
 		}
 		return stage, explanation
+	case e != nil && heldFromBefore(svc, e) != nil:
+		return "held", explainHold(svc, e)
 	case e != nil && e.AwaitsRevert != "":
 		return "held", fmt.Sprintf("its build would have a commit that has been reverted, so it ships with the revert, %s", fleet.Short(e.AwaitsRevert))
 	case e != nil && e.Provisional && e.Status == judge.Passed:
