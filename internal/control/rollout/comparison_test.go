@@ -690,7 +690,7 @@ func TestABuildIsNotComparedWithTheTimeOfAWithdrawnOne(t *testing.T) {
 	aged = true
 	r.runFor(6 * time.Minute)
 	r.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: withdrawn.Id}}})
-	r.runUntil("the withdrawal", func() bool { return withdrawn.Withdrawal != nil })
+	r.runUntil("the withdrawal", func() bool { return r.Svc().Stable().Commit == "c1" })
 	r.land("on-top")
 	r.Must(thawOrder())
 	r.untilWave(1)
