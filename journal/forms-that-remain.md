@@ -15,7 +15,6 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | X120 | With round trips of over 10 s there is no leader. The fix was tested only in virtual time. |
 | CO102 | Stores of 0.3.0 do not stop such a restore. |
 | TR11 | `where` does not know a merge's commits beyond 5,000. |
-| TR29 | It remains for commits that a trial holds. |
 | TR68 | It remains for a change only of numbers that is squashed into another. |
 | BY26 | Read back from a bucket, chunks that differ from their base's take their full room. |
 | CN126 | If the only store with the newer log does not answer, the older is printed. |
