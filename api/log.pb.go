@@ -1418,7 +1418,9 @@ type BeginTerm struct {
 	// Some controller has stayed up since it lately heard a leader's clock. So the fleet's clock has not stood still for long.
 	ClockRan bool `protobuf:"varint,600,opt,name=clock_ran,json=clockRan,proto3" json:"clock_ran,omitempty"`
 	// With lost entries: an operator has vouched for the log, so confirmed decisions may be among them.
-	ByOperator    bool `protobuf:"varint,580,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"`
+	ByOperator bool `protobuf:"varint,580,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"`
+	// Without clock_ran: the most time for which the fleet's clock has stood still, if two stores have stayed up and can tell.
+	StoodStillMs  *int64 `protobuf:"varint,5900,opt,name=stood_still_ms,json=stoodStillMs,proto3,oneof" json:"stood_still_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1515,6 +1517,13 @@ func (x *BeginTerm) GetByOperator() bool {
 		return x.ByOperator
 	}
 	return false
+}
+
+func (x *BeginTerm) GetStoodStillMs() int64 {
+	if x != nil && x.StoodStillMs != nil {
+		return *x.StoodStillMs
+	}
+	return 0
 }
 
 type Enrolments struct {
@@ -5529,7 +5538,7 @@ const file_log_proto_rawDesc = "" +
 	"\x11note_bad_findings\x18\x9c1 \x01(\v2\x19.fleetwave.v1.BadFindingsH\x00R\x0fnoteBadFindings\x12I\n" +
 	"\x10name_old_release\x18\xb0\x01 \x01(\v2\x1c.fleetwave.v1.NameOldReleaseH\x00R\x0enameOldReleaseB\x06\n" +
 	"\x04kindB\x12\n" +
-	"\x10_if_file_version\"\xf4\x02\n" +
+	"\x10_if_file_version\"\xb3\x03\n" +
 	"\tBeginTerm\x12!\n" +
 	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
 	"\n" +
@@ -5542,9 +5551,11 @@ const file_log_proto_rawDesc = "" +
 	"\x10questions_builds\x18\a \x01(\bB\x02\x18\x01R\x0fquestionsBuilds\x12\x1c\n" +
 	"\tclock_ran\x18\xd8\x04 \x01(\bR\bclockRan\x12 \n" +
 	"\vby_operator\x18\xc4\x04 \x01(\bR\n" +
-	"byOperatorB\f\n" +
+	"byOperator\x12*\n" +
+	"\x0estood_still_ms\x18\x8c. \x01(\x03H\x01R\fstoodStillMs\x88\x01\x01B\f\n" +
 	"\n" +
-	"_behind_ms\"E\n" +
+	"_behind_msB\x11\n" +
+	"\x0f_stood_still_ms\"E\n" +
 	"\n" +
 	"Enrolments\x127\n" +
 	"\n" +

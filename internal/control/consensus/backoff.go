@@ -15,8 +15,9 @@ const (
 	maxElectionTimeout            = electionTimeout << maxDoublings
 	// If no term has begun for forgetElectionsAfter, it is a majority that is lacking, and not time.
 	forgetElectionsAfter = 4 * maxElectionTimeout
-	// maxVoteTime has room for the six writes, and for one that is ahead of them.
-	maxVoteTime = 7 * maxWriteTime
+	// writesPerVote counts the six writes, and one that is ahead of them.
+	writesPerVote = 7
+	maxVoteTime   = writesPerVote * maxSlowWriteTime
 )
 
 // An electionBackoff counts the terms that have begun since there was a leader.

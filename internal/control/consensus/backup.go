@@ -162,12 +162,12 @@ func (n *Node) Restore(backup []byte, afterTerm uint64, storesDown ...string) (v
 // marks every store that it reaches, so the stores can tell. If the backup's member list is newer than this controller's, none of
 // its further stores has been in touch.
 func (n *Node) checkNoOtherMajority(backedUp *api.MemberList, storesDown []string) error {
-	before := n.probe(n.ctx, nil, api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
+	before := n.probe(n.ctx, api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
 	if before.silentMajority() == nil {
 		return nil
 	}
 	wait.Sleep(n.ctx, 3*remarkEvery)
-	after := n.probe(n.ctx, nil, api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
+	after := n.probe(n.ctx, api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
 	others := after.silentMajority()
 	var unknown []string
 	stores := names(after.memberList, api.Role_ROLE_STORE)
@@ -180,9 +180,12 @@ func (n *Node) checkNoOtherMajority(backedUp *api.MemberList, storesDown []strin
 		case others == nil:
 		case !answers && !slices.Contains(storesDown, store):
 			unknown = append(unknown, store)
-		case answeredFirst && last.MarksReceived > first.MarksReceived:
+		case answeredFirst && (last.MarksReceived > first.MarksReceived || markOf(first.Mark).below(markOf(last.Mark))):
 			return fmt.Errorf("store %s still hears from a leader, so %s are only cut off from here, and a restore would make two fleets: "+
 				"mend the network, or stop them first", store, list(others))
+		case answers && !last.CountsMarks && !slices.Contains(storesDown, store):
+			return fmt.Errorf("%s gave no answer, and store %s is too old to say whether it still hears from them. If so, a restore would make "+
+				"two fleets: upgrade that store or, if you know that those controllers are down, add --stores-down %s", list(others), store, strings.Join(stores, ","))
 		}
 	}
 	if len(unknown) > 0 {

@@ -88,6 +88,10 @@ type bootDecision struct {
 	// whyWait is set if the controller may not start yet. inGrace is set too if it is only waiting out a grace period.
 	whyWait string
 	inGrace bool
+	// unchecked means that all the disks that were asked may be old, and that no store could tell.
+	unchecked bool
+	// peersSlowness is about how long the others took to write a fence, if that was unusually long.
+	peersSlowness time.Duration
 }
 
 // decideBoot finds an upper bound on what this controller may have promised before it booted. There are four ways.
@@ -188,9 +192,10 @@ func decideBoot(e evidence) bootDecision {
 	grace := time.Duration(0)
 	switch {
 	case alone && len(stores) == 0:
-		v.by = byItself
+		v.by, v.unchecked = byItself, true
 	case !alone && len(absent) == 0:
 		v.by = byEveryPeer
+		v.unchecked = !hasLeader && !e.whole && len(stores) > 0 && mark == nil && e.marked == nil
 	case writablePeers > len(voters)/2:
 		// An old disk looks like any other after a power cut. That is too common to wait for every store, but one mark is a good check.
 		if mayHideADecision(unsure) && !e.whole && len(stores) > 0 && mark == nil && e.marked == nil {

@@ -100,13 +100,27 @@ func (t *Term) ShareClock(clock Clock) {
 // if the stores have vouched, and a controller or two stores have stayed up since they heard, within boundsLast, from the leader that
 // wrote the last command.
 func (t *Term) Behind(clock Clock) (least, most time.Duration, known bool) {
-	if least, most, known = t.behindBy(t.r.bounds, clock); known {
+	if !t.ByStores {
+		return 0, 0, false
+	}
+	if least, most, known = t.behindBy(t.r.bounds, clock, areFresh); known {
 		return least, most, true
 	}
+	return t.behindByStores(clock, areFresh)
+}
+
+// StoodStill returns the most time for which the fleet's clock has stood still while the controllers were down. That is known only if
+// two stores have stayed up.
+func (t *Term) StoodStill(clock Clock) (most time.Duration, known bool) {
+	_, most, known = t.behindByStores(clock, func(b *api.ClockBounds) bool { return b != nil })
+	return most, known
+}
+
+func (t *Term) behindByStores(clock Clock, usable func(*api.ClockBounds) bool) (least, most time.Duration, known bool) {
 	var leasts, mosts []time.Duration
 	for _, store := range names(t.r.id.MemberList(), api.Role_ROLE_STORE) {
 		if b, ok := t.r.sightings.Load(store); ok {
-			if least, most, known := t.behindBy(b.(*bounds), clock); known {
+			if least, most, known := t.behindBy(b.(*bounds), clock, usable); known {
 				leasts, mosts = append(leasts, least), append(mosts, most)
 			}
 		}
@@ -117,9 +131,9 @@ func (t *Term) Behind(clock Clock) (least, most time.Duration, known bool) {
 	return slices.Min(leasts), slices.Max(mosts), true
 }
 
-func (t *Term) behindBy(told *bounds, clock Clock) (least, most time.Duration, known bool) {
+func (t *Term) behindBy(told *bounds, clock Clock, usable func(*api.ClockBounds) bool) (least, most time.Duration, known bool) {
 	b, now := told.read()
-	if !t.ByStores || !areFresh(b) || b.Term != t.lastCommandTerm {
+	if !usable(b) || b.Term != t.lastCommandTerm {
 		return 0, 0, false
 	}
 	return max(0, time.Duration(b.LeastNs)-clock(now)), max(0, time.Duration(b.MostNs)-clock(now)), true

@@ -19,8 +19,14 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// A write that has taken longer than maxWriteTime counts as failed until it completes.
-const maxWriteTime = 5 * time.Second
+const (
+	// A write that has taken longer than maxWriteTime counts as failed until it completes, so that a leader with a hung disk makes way.
+	maxWriteTime = 5 * time.Second
+	// If it does complete, the disk may only be slow, and so may all the others. Later writes then have twice as long, up to
+	// maxSlowWriteTime, until one takes under quickWriteTime.
+	maxSlowWriteTime = 20 * time.Second
+	quickWriteTime   = time.Second
+)
 
 var (
 	termKey     = []byte("CurrentTerm") // Raft's own name for it
@@ -52,6 +58,8 @@ type disk struct {
 	snapshotAt atomic.Pointer[position]
 	mu         sync.Mutex
 	writes     map[*write]bool
+	writeLimit time.Duration
+	slowWrite  time.Duration // how long the last write took, unless it was quick
 }
 
 type write struct {
@@ -61,7 +69,7 @@ type write struct {
 
 // checkDisk reads all that the storage holds, and returns errDamaged unless it is whole.
 func checkDisk(s storage, log *slog.Logger) (*disk, error) {
-	d := &disk{storage: s, log: log, writes: map[*write]bool{}}
+	d := &disk{storage: s, log: log, writes: map[*write]bool{}, writeLimit: maxWriteTime}
 	for _, key := range []string{"LastVoteTerm", "LastVoteCand"} {
 		if _, err := d.get([]byte(key)); err != nil && err != errNotFound {
 			return nil, err
@@ -109,8 +117,10 @@ func (d *disk) write(ctx context.Context, do func() error) error {
 	locked(func() { d.writes[w] = true })
 	defer locked(func() { delete(d.writes, w) })
 	for {
+		tried := time.Now()
 		err := do()
 		if err == nil {
+			locked(func() { d.noteWriteTime(time.Since(tried)) })
 			d.updateRecord()
 			return nil
 		}
@@ -124,6 +134,23 @@ func (d *disk) write(ctx context.Context, do func() error) error {
 	}
 }
 
+// noteWriteTime needs the lock.
+func (d *disk) noteWriteTime(took time.Duration) {
+	d.slowWrite = min(took, maxSlowWriteTime)
+	if took < quickWriteTime {
+		d.writeLimit, d.slowWrite = maxWriteTime, 0
+	} else if took > d.writeLimit {
+		d.writeLimit = min(2*took, maxSlowWriteTime)
+	}
+}
+
+// slowness returns how long the last write took, or zero if it was quick.
+func (d *disk) slowness() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.slowWrite
+}
+
 // writeError returns why the disk cannot be written at present, or nil.
 func (d *disk) writeError() error {
 	d.mu.Lock()
@@ -132,8 +159,8 @@ func (d *disk) writeError() error {
 		if w.err != nil {
 			return fmt.Errorf("this controller cannot write its log (%w): free some space, or replace the disk", w.err)
 		}
-		if time.Since(w.began) > maxWriteTime {
-			return fmt.Errorf("a write to this controller's log has hung for over %v: check its disk", maxWriteTime)
+		if time.Since(w.began) > d.writeLimit {
+			return fmt.Errorf("a write to this controller's log has hung for over %v: check its disk", d.writeLimit.Truncate(time.Second))
 		}
 	}
 	return nil

@@ -221,16 +221,48 @@ func (t *Term) keepWitnesses() {
 	}
 }
 
+// compareMark reports whether a store's mark may be replaced. Within an era no committed entry is lost, unless several disks go back in
+// time together. If the mark proves that they have, the term ends, and the next begins as after a restore.
+func (t *Term) compareMark(ctx context.Context, store string) bool {
+	reply, err := t.r.link(store, wire.Guard).Call(ctx, &api.GuardCall{Probe: true})
+	t.noteRefusal(store, err)
+	said, err := witness.Verify(t.r.id, reply.GetTestimony())
+	if err != nil {
+		return false
+	}
+	mark := markOf(said.Mark)
+	if said.Mark == nil || era(mark.term) != era(t.Number) || mark.term > t.Number {
+		return true
+	}
+	log := localLog{snapshot: t.r.disk.snapshot(), last: t.r.disk.last().index, termAt: t.r.disk.termAt}
+	if mark.index <= log.last && !log.differs(mark) {
+		t.r.unvouched.Store(false)
+		return true
+	}
+	if t.Confirm(ctx) == nil {
+		t.r.log.Error("a store has marked an entry that the log lacks, so the controllers' disks are old, and decisions may be lost",
+			"store", store, "mark", mark.String())
+		_ = t.Outrank(ctx, said.Fence) // It fails only if the term is over.
+	}
+	return false
+}
+
 func (t *Term) keepMarked(ctx context.Context, node *api.Node, memberList *api.MemberList) {
 	store, witnesses := node.Name, names(memberList, api.Role_ROLE_STORE)
 	defer t.noteRefusal(store, nil)
 	var nonce []byte
 	var lastHeard *api.WitnessTime
-	ours := t.r.foreign == nil
+	ours, compared := t.r.foreign == nil, false
 	for ctx.Err() == nil {
 		committed, _, changed := t.progress()
 		if committed > 0 && !ours { // Only now has the FSM applied the entries of earlier terms.
 			ours = !t.r.foreign(node)
+		}
+		if committed > 0 && ours && !compared {
+			if compared = t.compareMark(ctx, store); !compared {
+				wait.Sleep(ctx, retryEvery)
+			}
+			continue
 		}
 		if committed > 0 && ours {
 			mark := t.r.sign(&api.Mark{Term: t.Number, Index: committed, Witnesses: witnesses, StoreRetirements: memberList.StoreRetirements})

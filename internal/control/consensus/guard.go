@@ -9,12 +9,15 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 	"github.com/fleetwave/fleetwave/internal/transport/witness"
 )
 
 const (
 	probeTimeout = 2 * time.Second
+	// A fence is answered only after a write, which may be behind another. Its timeout doubles from probeTimeout each time that it runs out.
+	maxFenceTimeout = 2 * maxSlowWriteTime
 	// An operator may overrule the guard without knowing which eras absent controllers have used. So the term skips a
 	// random number of eras, up to maxErasOverruled, which makes a collision unlikely.
 	maxErasOverruled = 100
@@ -38,16 +41,21 @@ func (n *Node) vouch(ctx context.Context, overruled *bootDecision) (bootDecision
 		return bootDecision{}, err
 	}
 	var graceBegan time.Time
+	fenceTimeout := probeTimeout
 	for {
-		e := n.probe(ctx, nil, api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
+		e := n.probe(ctx, api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
 		if !graceBegan.IsZero() {
 			e.waited = time.Since(graceBegan)
 		}
 		v, pause := n.decideBoot(e), retryEvery
 		if v.whyWait == "" {
-			v = n.fence(ctx, v)
-			if v.whyWait == "" {
+			began := time.Now()
+			if v = n.fence(ctx, v, fenceTimeout); v.whyWait == "" {
+				v.peersSlowness = fenceTimeout - probeTimeout
 				return v, nil
+			}
+			if time.Since(began) >= fenceTimeout {
+				fenceTimeout = backoff.Doubled(fenceTimeout, 1, maxFenceTimeout)
 			}
 			pause = fenceGrace
 		}
@@ -64,7 +72,7 @@ func (n *Node) vouch(ctx context.Context, overruled *bootDecision) (bootDecision
 		case o := <-n.overrides:
 			v, err := o.decide(e)
 			if err == nil {
-				n.probe(ctx, n.sign(&api.Mark{Term: v.term}), api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
+				n.fenceAndProbe(ctx, n.sign(&api.Mark{Term: v.term}), probeTimeout, api.Role_ROLE_CONTROLLER, api.Role_ROLE_STORE)
 			}
 			o.done <- err
 			if err == nil {
@@ -79,25 +87,25 @@ func (n *Node) vouch(ctx context.Context, overruled *bootDecision) (bootDecision
 
 // fence ends the terms in which a forgotten vote or acknowledgement might still be counted. It then decides again, from
 // the answers that were given after the fence.
-func (n *Node) fence(ctx context.Context, first bootDecision) bootDecision {
+func (n *Node) fence(ctx context.Context, first bootDecision, timeout time.Duration) bootDecision {
 	var e evidence
 	term := first.term + 1
 	switch first.by {
 	case byMostPeers:
-		e = n.probe(ctx, n.sign(&api.Mark{Term: term}), api.Role_ROLE_CONTROLLER)
+		e = n.fenceAndProbe(ctx, n.sign(&api.Mark{Term: term}), timeout, api.Role_ROLE_CONTROLLER)
 	case byWitnesses:
 		// Every store must record the new era before any controller uses it. Otherwise a later jump could choose the
 		// same era.
 		term = nextEra(first.term)
 		fence := n.sign(&api.Mark{Term: term})
-		e = n.probe(ctx, fence, api.Role_ROLE_STORE)
+		e = n.fenceAndProbe(ctx, fence, timeout, api.Role_ROLE_STORE)
 		if why := e.whyWitnessesCannotVouch(names(e.memberList, api.Role_ROLE_STORE)); why != "" {
 			return bootDecision{whyWait: "the stores could not be fenced: " + why}
 		}
 		// Fence the peers, and then ask the stores again. Until the peers are fenced, the old leader could still mark a
 		// store that has lost its fence.
-		peers := n.probe(ctx, fence, api.Role_ROLE_CONTROLLER).controllers
-		e = n.probe(ctx, fence, api.Role_ROLE_STORE)
+		peers := n.fenceAndProbe(ctx, fence, timeout, api.Role_ROLE_CONTROLLER).controllers
+		e = n.fenceAndProbe(ctx, fence, timeout, api.Role_ROLE_STORE)
 		e.controllers = peers
 	default:
 		return first
@@ -114,10 +122,14 @@ func (n *Node) fence(ctx context.Context, first bootDecision) bootDecision {
 	return v
 }
 
-// probe asks the other nodes in the member list that have one of these roles for their term and last log position. If
-// fence is not nil, each of them first raises its term to the fence's, and then answers.
-func (n *Node) probe(ctx context.Context, fence *api.Signed, roles ...api.Role) evidence {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout+n.lagAmong(names(n.id.MemberList(), api.Role_ROLE_CONTROLLER)))
+// probe asks the other nodes in the member list that have one of these roles for their term and last log position.
+func (n *Node) probe(ctx context.Context, roles ...api.Role) evidence {
+	return n.fenceAndProbe(ctx, nil, probeTimeout, roles...)
+}
+
+// fenceAndProbe is probe, but if fence is not nil, each node first raises its term to the fence's, and then answers.
+func (n *Node) fenceAndProbe(ctx context.Context, fence *api.Signed, timeout time.Duration, roles ...api.Role) evidence {
+	ctx, cancel := context.WithTimeout(ctx, timeout+n.lagAmong(names(n.id.MemberList(), api.Role_ROLE_CONTROLLER)))
 	defer cancel()
 	e := evidence{self: n.name, memberList: n.id.MemberList(), stores: map[string]witness.Testimony{},
 		controllers: map[string]*api.Standing{n.name: n.standing()}, marked: n.marked.Load(), whole: n.disk.isWhole(), fleetAge: n.id.FleetAge()}
@@ -249,11 +261,8 @@ func (t *Term) Outrank(ctx context.Context, lostTerm uint64) error {
 	return t.r.raiseTerm(ctx, evidence{}.overrideTerm(max(lostTerm, t.Number)))
 }
 
-// Unvouched reports whether this controller is alone, and started with no store to ask. Its disk may then be an old one.
-func (t *Term) Unvouched() bool {
-	voters, _ := t.r.members()
-	return t.r.unvouched.Load() && len(voters) == 1
-}
+// Unvouched reports whether this controller started with no leader and no store to ask. Its disk may then be an old one, like its peers'.
+func (t *Term) Unvouched() bool { return t.r.unvouched.Load() }
 
 // submitOverride passes an override to vouch, and waits for the result.
 func (n *Node) submitOverride(decide func(evidence) (bootDecision, error)) error {

@@ -208,7 +208,7 @@ func (n *Node) run() {
 func (n *Node) replicateWhileLed(v bootDecision) error {
 	for {
 		err := n.replicate(v)
-		if !errors.Is(err, errNoCatchUp) || !n.probe(n.ctx, nil, api.Role_ROLE_CONTROLLER).hasLeaderAt(v.catchUpTo) {
+		if !errors.Is(err, errNoCatchUp) || !n.probe(n.ctx, api.Role_ROLE_CONTROLLER).hasLeaderAt(v.catchUpTo) {
 			return err
 		}
 	}
@@ -336,8 +336,12 @@ func (e *resources) sign(m *api.Mark) *api.Signed { return e.id.Authority().Sign
 func (n *Node) serve(c guardcall.Conn, protocol string) {
 	guardcall.Serve(n.ctx, c, n.id, protocol == wire.Raft, func(ctx context.Context, call *api.GuardCall) (*api.GuardReply, error) {
 		if protocol == wire.Guard {
+			timeout := probeTimeout
+			if call.Mark != nil {
+				timeout = maxFenceTimeout
+			}
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, probeTimeout)
+			ctx, cancel = context.WithTimeout(ctx, timeout)
 			defer cancel()
 		}
 		if call.Probe {

@@ -26,6 +26,7 @@ const (
 
 	// The catch-up point can be an entry that only a dead leader had, and then no candidate can reach it. A node that has been
 	// below its catch-up point for catchUpTimeout, with no leader and no candidate to vote for, stops Raft and asks to be vouched for again.
+	// On slow disks it also leaves time for an election to fail, and for the next.
 	catchUpTimeout = 4 * time.Second
 	watchEvery     = 100 * time.Millisecond
 
@@ -48,10 +49,13 @@ type replica struct {
 	// The node may have voted in any term up to bootTerm, and acknowledged any entry up to catchUpTo.
 	bootTerm  uint64
 	catchUpTo position
+	// peersSlowness is the bootDecision's.
+	peersSlowness time.Duration
+
 	restored  bool        // this run began with a restore, which is the entry at catchUpTo
 	caughtUp  atomic.Bool // the log has reached catchUpTo at some time during this run
 	voting    atomic.Bool // a candidate that has reached catchUpTo has asked for its vote since watch last looked
-	unvouched atomic.Bool // nobody else could vouch for this run, and no loss has been found since
+	unvouched atomic.Bool // no store could check the log as this run began, nor has one since, and no loss has been found
 
 	arrivals arrivals // the entries that were on the disk count as having arrived when this run began
 
@@ -73,9 +77,9 @@ func (n *Node) startReplica(v bootDecision) (*replica, error) {
 	r := &replica{resources: n.resources, bootTerm: n.disk.term.Load(), catchUpTo: v.catchUpTo, ready: make(chan struct{}),
 		inbox: make(chan raft.RPC, 1), appending: wait.NewMutex()}
 	r.ctx, r.end = context.WithCancelCause(n.ctx)
-	r.elections.term = r.bootTerm
+	r.elections.term, r.peersSlowness = r.bootTerm, v.peersSlowness
 	r.restored = v.by == byOperator && v.catchUpTo.term == v.term
-	r.unvouched.Store(v.by == byItself)
+	r.unvouched.Store(v.unchecked)
 	r.arrivals.note(0, n.boot())
 	store := raftDisk{n.disk, r}
 	var err error
@@ -145,7 +149,7 @@ func (r *replica) watch() error {
 		r.setElectionTimeout(r.elections.timeout(time.Now(), number, r.leader() != "") + 2*r.lag().Round(electionTimeout))
 		if r.voting.Swap(false) || !r.behind() || r.leader() != "" {
 			lastProgress = time.Now()
-		} else if time.Since(lastProgress) > catchUpTimeout {
+		} else if time.Since(lastProgress) > catchUpTimeout+2*writesPerVote*max(r.disk.slowness(), r.peersSlowness) {
 			return fmt.Errorf("%w up to %v", errNoCatchUp, r.catchUpTo)
 		}
 	}

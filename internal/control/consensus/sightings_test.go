@@ -33,3 +33,24 @@ func TestTwoStoresThatStayUpBoundTheTimeThatIsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoStoresThatStayUpSayHowLongEveryControllerWasDown(t *testing.T) {
+	t.Parallel()
+	const outage = 3 * time.Minute
+	for rebootedStores := range 2 {
+		simulate(t, 3, 2, standard, func(t *testing.T, w *world) {
+			w.mustMakeDurable("V")
+			w.mustTerm().ShareClock(stopped)
+			time.Sleep(3 * remarkEvery)
+			w.powerCut(w.controllers...)
+			w.powerCut(w.stores[:rebootedStores]...)
+			time.Sleep(outage)
+			w.start(w.stores...)
+			w.start(w.controllers...)
+			most, known := w.mustTerm().StoodStill(stopped)
+			if known != (rebootedStores == 0) || known && (most < outage || most > outage+2*ample) {
+				t.Errorf("with %d stores rebooted: at most %v (known: %v)", rebootedStores, most, known)
+			}
+		})
+	}
+}

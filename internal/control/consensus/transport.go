@@ -132,7 +132,7 @@ func (r *replica) RequestVote(to raft.ServerID, _ raft.ServerAddress, req *raft.
 	stood := time.Duration(r.stood.Load())
 	err := r.ask(r.ctx, to, wire.Guard, request{Vote: req}, resp)
 	if err == nil {
-		r.elections.noteVote(r.boot() - stood)
+		r.elections.noteVote(r.boot() - stood + 2*r.disk.slowness()) // Its own vote may have yet to be written.
 	}
 	if err == nil && resp.Granted {
 		r.lastAck.Store(to, time.Now())

@@ -104,9 +104,10 @@ func (t *term) outrank(ctx context.Context, o *offer) error {
 	return t.raft.Outrank(ctx, o.list.Version/leaderdriver.SerialsPerTerm)
 }
 
-// watchForAnOldDisk is for a controller that nobody could vouch for. If a relay has a newer goal, the next term begins as after a restore.
+// watchForAnOldDisk is for a log that no store could check. If a relay has a newer goal, and not from a later leader, the next term begins as
+// after a restore.
 func (t *term) watchForAnOldDisk() {
-	if t.raft.Unvouched() && t.await(t.ctx, t.leader.SomeRelayHasANewerGoal) == nil && t.raft.Unvouched() {
+	if t.raft.Unvouched() && t.await(t.ctx, t.leader.SomeRelayHasANewerGoal) == nil && t.raft.Confirm(t.ctx) == nil && t.raft.Unvouched() {
 		_ = t.raft.Outrank(t.ctx, t.raft.Number) // It fails only if the term is over.
 	}
 }

@@ -75,6 +75,9 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	c.machine.clock.Advance(elected.SurelyLacks(c.machine.clock.Read))
 	begin := &api.BeginTerm{LostEntries: elected.LostEntries, ByStores: elected.ByStores, Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER)}
 	begin.ClockRan = elected.ClockRan()
+	if most, known := elected.StoodStill(c.machine.clock.Read); known {
+		begin.StoodStillMs = new(most.Milliseconds())
+	}
 	begin.ByOperator = elected.LostEntries && !elected.ByStores
 	if own := c.Identity.MemberList(); elected.LostEntries && fleet.Outranks(own, c.machine.current().MemberList()) {
 		begin.MemberList = own

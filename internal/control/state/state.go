@@ -402,7 +402,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	}
 	_ = s.migrateTo(leastVersion) // This controller supports it.
 	if !begin.GetClockRan() {
-		s.ageTokens()
+		s.ageTokens(begin)
 	}
 	if !begin.GetLostEntries() {
 		return

@@ -77,10 +77,14 @@ func (s *State) TokenExpiresBy(now time.Duration) bool {
 	})
 }
 
-// ageTokens makes up for time in which the fleet's clock may have stood still, as it does while all controllers are down. Only the
-// wall clock can tell how long that was, and one that is fast looks the same as a long outage. So it is asked at no other time.
-func (s *State) ageTokens() {
+// ageTokens makes up for time in which the fleet's clock may have stood still, as it does while all controllers are down. Unless stores
+// have stayed up, only the wall clock can tell how long that was, and one that is fast looks the same as a long outage.
+func (s *State) ageTokens(begin *api.BeginTerm) {
 	for _, t := range s.data.Tokens {
+		if begin != nil && begin.StoodStillMs != nil {
+			t.Created = &api.Stamp{FleetMs: t.Created.FleetMs - begin.GetStoodStillMs(), WallUnixMs: t.Created.WallUnixMs}
+			continue
+		}
 		ageByWall := s.data.Now.WallUnixMs - t.Created.WallUnixMs - tokenWallGrace.Milliseconds()
 		t.Created = &api.Stamp{FleetMs: min(t.Created.FleetMs, s.data.Now.FleetMs-ageByWall), WallUnixMs: t.Created.WallUnixMs}
 	}

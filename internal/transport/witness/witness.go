@@ -65,6 +65,7 @@ type Testimony struct {
 	Nonce []byte    // a witness with no mark accepts one only with this random value, which proves that the mark is recent
 	// MarksReceived rises for as long as a leader reaches the witness. Nobody has signed it.
 	MarksReceived uint64
+	CountsMarks   bool // false for a store of version 0.3.0 or older
 	Clock         Sighting
 }
 
@@ -73,7 +74,7 @@ func Verify(id *identity.Identity, t *api.Testimony) (Testimony, error) {
 	if t == nil {
 		return Testimony{}, errors.New("no testimony")
 	}
-	state, fence := Testimony{Nonce: t.Nonce, MarksReceived: t.MarksReceived, Clock: sightingIn(t)}, new(api.Mark)
+	state, fence := Testimony{Nonce: t.Nonce, MarksReceived: t.MarksReceived, CountsMarks: t.Now != nil, Clock: sightingIn(t)}, new(api.Mark)
 	if t.Fence != nil {
 		if err := id.Recall(t.Fence, fence); err != nil {
 			return Testimony{}, err
