@@ -2614,10 +2614,12 @@ type SteerRequest struct {
 	ByService bool `protobuf:"varint,5,opt,name=by_service,json=byService,proto3" json:"by_service,omitempty"`
 	// The state that the operator saw. If these are set, the order is refused unless this wave is the open one, counting from 1, or if
 	// the rollout's paused_by has become another.
-	Wave          uint32 `protobuf:"varint,680,opt,name=wave,proto3" json:"wave,omitempty"`
-	PausedBy      string `protobuf:"bytes,681,opt,name=paused_by,json=pausedBy,proto3" json:"paused_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Wave     uint32 `protobuf:"varint,680,opt,name=wave,proto3" json:"wave,omitempty"`
+	PausedBy string `protobuf:"bytes,681,opt,name=paused_by,json=pausedBy,proto3" json:"paused_by,omitempty"`
+	// In place of rollout: a service, for its newest rollout, or else a rollout's id. It needs no read, which a bare majority may be unable to answer.
+	ServiceOrRollout string `protobuf:"bytes,5900,opt,name=service_or_rollout,json=serviceOrRollout,proto3" json:"service_or_rollout,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SteerRequest) Reset() {
@@ -2695,6 +2697,13 @@ func (x *SteerRequest) GetWave() uint32 {
 func (x *SteerRequest) GetPausedBy() string {
 	if x != nil {
 		return x.PausedBy
+	}
+	return ""
+}
+
+func (x *SteerRequest) GetServiceOrRollout() string {
+	if x != nil {
+		return x.ServiceOrRollout
 	}
 	return ""
 }
@@ -5261,7 +5270,7 @@ func (x *StatusRequest) GetWithRacks() bool {
 type StatusResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Services []*ServiceStatus       `protobuf:"bytes,1,rep,name=services,proto3" json:"services,omitempty"`
-	// How long ago the answering node last had a message from the leader.
+	// How long ago the answering node last had a message from the leader or, if that is longer, for how long one of the statuses has stood still.
 	AgeMs int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// The fleet's time now, as near as that node can tell. A status is stamped only when it changes.
 	FleetMs       int64 `protobuf:"varint,3,opt,name=fleet_ms,json=fleetMs,proto3" json:"fleet_ms,omitempty"`
@@ -5321,12 +5330,14 @@ func (x *StatusResponse) GetFleetMs() int64 {
 }
 
 type ServiceStatus struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Service      string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Epoch        uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	At           *Stamp                 `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
-	StableBuild  string                 `protobuf:"bytes,4,opt,name=stable_build,json=stableBuild,proto3" json:"stable_build,omitempty"`
-	StableCommit string                 `protobuf:"bytes,5,opt,name=stable_commit,json=stableCommit,proto3" json:"stable_commit,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	At      *Stamp                 `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	// For how long the leader has kept a newer status back, because it is not durable. All else here is that old.
+	WithheldMs   int64  `protobuf:"varint,5900,opt,name=withheld_ms,json=withheldMs,proto3" json:"withheld_ms,omitempty"`
+	StableBuild  string `protobuf:"bytes,4,opt,name=stable_build,json=stableBuild,proto3" json:"stable_build,omitempty"`
+	StableCommit string `protobuf:"bytes,5,opt,name=stable_commit,json=stableCommit,proto3" json:"stable_commit,omitempty"`
 	// The running rollout, or else the last one. Its counted_hosts are left out, and all but 20 of the hosts that its ending
 	// names as missing: GetRollout has them all.
 	Rollout *Rollout `protobuf:"bytes,6,opt,name=rollout,proto3" json:"rollout,omitempty"`
@@ -5443,6 +5454,13 @@ func (x *ServiceStatus) GetAt() *Stamp {
 		return x.At
 	}
 	return nil
+}
+
+func (x *ServiceStatus) GetWithheldMs() int64 {
+	if x != nil {
+		return x.WithheldMs
+	}
+	return 0
 }
 
 func (x *ServiceStatus) GetStableBuild() string {
@@ -8138,7 +8156,7 @@ const file_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xcc\x02\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xfb\x02\n" +
 	"\fSteerRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x129\n" +
@@ -8147,7 +8165,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"by_service\x18\x05 \x01(\bR\tbyService\x12\x13\n" +
 	"\x04wave\x18\xa8\x05 \x01(\rR\x04wave\x12\x1c\n" +
-	"\tpaused_by\x18\xa9\x05 \x01(\tR\bpausedBy\"k\n" +
+	"\tpaused_by\x18\xa9\x05 \x01(\tR\bpausedBy\x12-\n" +
+	"\x12service_or_rollout\x18\x8c. \x01(\tR\x10serviceOrRollout\"k\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x01\x12\x11\n" +
@@ -8408,11 +8427,13 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xed\r\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x8f\x0e\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
-	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12!\n" +
+	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12 \n" +
+	"\vwithheld_ms\x18\x8c. \x01(\x03R\n" +
+	"withheldMs\x12!\n" +
 	"\fstable_build\x18\x04 \x01(\tR\vstableBuild\x12#\n" +
 	"\rstable_commit\x18\x05 \x01(\tR\fstableCommit\x12/\n" +
 	"\arollout\x18\x06 \x01(\v2\x15.fleetwave.v1.RolloutR\arollout\x12\x1f\n" +

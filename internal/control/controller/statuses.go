@@ -11,6 +11,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/relay/statusapi"
 )
 
@@ -28,6 +29,8 @@ const (
 	// Counts go to the relays over the links that permits take, so each service may use only 10 kB/s of a link.
 	relayGapPerByte = 100 * time.Microsecond
 	maxRelayGap     = time.Second
+	// A status that may not be renewed says so after this long, and then as often again.
+	withheldEvery = 2 * time.Second
 )
 
 // statuses keeps every service's status up to date, on this controller's board and at the relays.
@@ -48,6 +51,22 @@ type status struct {
 	// unsent says that the relays have an older value. They get this one no sooner than relayAt.
 	unsent  bool
 	relayAt time.Time
+	// withheldAt is since when the service's record may not be shown, or zero.
+	withheldAt time.Time
+}
+
+// withhold has the value say for how long it has stood still, and reports whether that has changed it.
+func (s *status) withhold() bool {
+	if s.withheldAt.IsZero() {
+		s.withheldAt = time.Now()
+	}
+	since := time.Since(s.withheldAt)
+	if since < fleet.Millis(s.value.WithheldMs)+withheldEvery {
+		return false
+	}
+	s.value = proto.CloneOf(s.value)
+	s.value.WithheldMs, s.unsent = since.Milliseconds(), true
+	return true
 }
 
 func newStatuses() *statuses {
@@ -91,9 +110,16 @@ func (all *statuses) refresh(current *state.State, leader *rollout.Leader) (chan
 	}
 	gap := max(minStatusGap, statusGapPerHost*time.Duration(present))
 	for _, svc := range current.Services() {
-		switch s := all.byService[svc.Name()]; {
-		case !leader.MayShow(svc):
-		case s == nil || s.changedIndex != svc.ChangedIndex:
+		s, mayShow := all.byService[svc.Name()], leader.MayShow(svc)
+		if s != nil && mayShow {
+			s.withheldAt = time.Time{}
+		}
+		switch {
+		case !mayShow:
+			if s != nil && s.withhold() {
+				changed = append(changed, s.value)
+			}
+		case s == nil || s.changedIndex != svc.ChangedIndex || s.value.WithheldMs > 0:
 			compute(svc)
 		case time.Since(s.at) < gap || time.Now().Before(s.nextLook):
 		case s.stale || s.mark != leader.Mark(svc):

@@ -15,6 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
 func (a *app) historyCommand() *cobra.Command {
@@ -310,10 +311,12 @@ func (a *app) steerCommands() []*cobra.Command {
 		verb := strings.ToLower(strings.TrimPrefix(action.String(), "ACTION_"))
 		c := a.order(verb+" SERVICE|ROLLOUT", short, func(ctx context.Context, key string, args []string) error {
 			r, err := a.findRollout(ctx, args[0])
-			if err != nil {
+			request := &api.SteerRequest{Key: key, Rollout: r.GetId(), Action: action, Reason: reason, ByService: args[0] == r.GetService()}
+			if client.NotDurable(err) && action == api.SteerRequest_ACTION_ABORT {
+				request.ServiceOrRollout = args[0]
+			} else if err != nil {
 				return refusedError(err)
 			}
-			request := &api.SteerRequest{Key: key, Rollout: r.Id, Action: action, Reason: reason, ByService: args[0] == r.Service}
 			if all {
 				request.PausedBy = r.PausedBy
 			}

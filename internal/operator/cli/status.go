@@ -34,7 +34,7 @@ func (a *app) statusCommand() *cobra.Command {
 				return err
 			}
 			if age := fleet.Millis(status.AgeMs); age > fleet.LinkTimeout {
-				a.notef("Warning: this status is %s old, because there has been no update from a leader. Try `fleetwave doctor`.",
+				a.notef("Warning: this status is %s old, because there has been no update from a leader, or none that is safe to show. Try `fleetwave doctor`.",
 					duration(age))
 			}
 			if len(args) > 0 && len(status.Services) == 0 {

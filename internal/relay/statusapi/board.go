@@ -3,6 +3,7 @@
 package statusapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,8 @@ type Board struct {
 type entry struct {
 	full, brief *api.ServiceStatus // with and without racks
 	replaced    chan struct{}      // closed when the service has a newer status, or is deleted
+	// These say, on the boot clock, since when the leader has withheld a newer status, and when an earlier leader last vouched for this one.
+	withheldAt, inheritedAt *time.Duration
 }
 
 var _ apiconnect.StatusHandler = (*Board)(nil)
@@ -71,6 +74,9 @@ func (b *Board) Put(statuses []*api.ServiceStatus) {
 	entries := make([]*entry, len(statuses))
 	for i, s := range statuses {
 		entries[i] = &entry{full: s, brief: withoutRacks(s), replaced: make(chan struct{})}
+		if s.WithheldMs > 0 {
+			entries[i].withheldAt = new(clock.Boot() - fleet.Millis(s.WithheldMs))
+		}
 	}
 
 	b.mu.Lock()
@@ -94,6 +100,10 @@ func (b *Board) Put(statuses []*api.ServiceStatus) {
 func (b *Board) Reset(statuses []*api.ServiceStatus) {
 	b.mu.Lock()
 	b.newLeader = true
+	for _, e := range b.services {
+		e.inheritedAt = cmp.Or(e.inheritedAt, e.withheldAt, new(b.heardAt))
+		e.withheldAt = nil
+	}
 	b.mu.Unlock()
 	b.Put(statuses)
 }
@@ -159,7 +169,15 @@ func (b *Board) read(req *api.StatusRequest) (*api.StatusResponse, <-chan struct
 	now := clock.Boot()
 	resp := &api.StatusResponse{AgeMs: (now - b.heardAt).Milliseconds(), FleetMs: (now + b.ahead).Milliseconds()}
 	for _, name := range names {
-		if e := b.services[name]; req.WithRacks {
+		e := b.services[name]
+		if e.withheldAt != nil {
+			resp.AgeMs = max(resp.AgeMs, (now - *e.withheldAt).Milliseconds())
+		}
+		// A restore may have forgotten the service, and that must not make all the others look old for ever.
+		if e.inheritedAt != nil && len(names) == 1 {
+			resp.AgeMs = max(resp.AgeMs, (now - *e.inheritedAt).Milliseconds())
+		}
+		if req.WithRacks {
 			resp.Services = append(resp.Services, e.full)
 		} else {
 			resp.Services = append(resp.Services, e.brief)

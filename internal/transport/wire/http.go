@@ -53,6 +53,9 @@ var httpProtocols = []string{"h2", "http/1.1"}
 // RecordedHeader marks a refusal that is on record under the order's key, so that no other attempt can be carried out either.
 const RecordedHeader = "Fleetwave-Recorded"
 
+// NotDurableHeader marks the error of a leader that has the answer to a read, but may not show it yet.
+const NotDurableHeader = "Fleetwave-Not-Durable"
+
 // Refusal returns an error that tells the client that its order will never be carried out.
 func Refusal(code connect.Code, err error) *connect.Error {
 	refusal := connect.NewError(code, err)
