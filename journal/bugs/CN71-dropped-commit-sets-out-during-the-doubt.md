@@ -24,4 +24,4 @@ A lagging replica delays commits. There are three new protobuf fields, which old
 
 ## Later
 
-A rollout that had begun went on, and so did later stages. Both now wait: see [TR87](TR87-a-dropped-commit-goes-on-to-every-host.md).
+A rollout that had begun went on. It now waits: see [TR87](TR87-a-dropped-commit-goes-on-to-every-host.md).

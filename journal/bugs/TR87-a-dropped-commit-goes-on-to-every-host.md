@@ -8,11 +8,11 @@ A force push removed the commit in the first wave, and its rollout went on. The 
 
 ## Cause
 
-A doubt about the head held only departures.
+A doubt about the head held only departures and gates.
 
 ## Fix
 
-It also holds the next wave of a train, and new builds at gates. After a real force push the rollout ends by a `rollback`, or at its deadline. A wave that is open, and a rollout that runs in a later stage, still finish.
+It also holds the next wave of a train. After a real force push the rollout ends by a `rollback`, or at its deadline. A wave that is open, and a rollout that runs in a later stage, still finish.
 
 ## Cost
 
@@ -20,4 +20,4 @@ A lagging replica can make a rollout run out of time.
 
 ## Test
 
-`TestNoWaveOpensWhileTheHeadIsInDoubt` and `TestNoCommitPassesAGateWhileTheHeadIsInDoubt` in internal/control/rollout.
+`TestNoWaveOpensWhileTheHeadIsInDoubt` in internal/control/rollout.

@@ -148,8 +148,6 @@ func (t *train) cannotStart(svc *state.Service, stage int, waiting *api.Release)
 		return waitf("its file to state run.replace")
 	case svc.FrozenBecause == "" && t.now() < svc.FloorSettles():
 		return waitf("builders to see whatever was merged before the thaw").until(svc.FloorSettles())
-	case svc.HeadDoubtedMs != 0 && svc.FrozenBecause == "" && waiting.GetCommit() != "" && waiting.Build != svc.StableIn(stage).GetBuild():
-		return unreadBranch(svc)
 	case t.state.CountedIn(svc, stage).IsEmpty() && stage > 0:
 		return waitf("a host to match the stage")
 	case t.state.CountedIn(svc, stage).IsEmpty():
