@@ -524,7 +524,7 @@ func (x Incident_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Incident_Kind.Descriptor instead.
 func (Incident_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{42, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{43, 0}
 }
 
 type Proposal_State int32
@@ -582,7 +582,7 @@ func (x Proposal_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Proposal_State.Descriptor instead.
 func (Proposal_State) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{47, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{48, 0}
 }
 
 type Round_Outcome int32
@@ -637,7 +637,7 @@ func (x Round_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Round_Outcome.Descriptor instead.
 func (Round_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{52, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{53, 0}
 }
 
 type Hold_Reason int32
@@ -698,7 +698,7 @@ func (x Hold_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Reason.Descriptor instead.
 func (Hold_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{53, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{54, 0}
 }
 
 // Why a commit is not left out, so that the train waits for it.
@@ -764,7 +764,7 @@ func (x Hold_Guard) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Guard.Descriptor instead.
 func (Hold_Guard) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{53, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{54, 1}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -4099,8 +4099,10 @@ type Goal struct {
 	// and of the rollouts that succeeded last, end to end.
 	RecentBars      []byte `protobuf:"bytes,5800,opt,name=recent_bars,json=recentBars,proto3" json:"recent_bars,omitempty"`
 	RecentSuccesses []byte `protobuf:"bytes,5801,opt,name=recent_successes,json=recentSuccesses,proto3" json:"recent_successes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Likewise, what operators have stopped.
+	Stops         *Stops `protobuf:"bytes,6400,opt,name=stops,proto3" json:"stops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Goal) Reset() {
@@ -4289,6 +4291,75 @@ func (x *Goal) GetRecentSuccesses() []byte {
 	return nil
 }
 
+func (x *Goal) GetStops() *Stops {
+	if x != nil {
+		return x.Stops
+	}
+	return nil
+}
+
+type Stops struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Frozen bool                   `protobuf:"varint,1,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// The running rollout is paused.
+	Paused bool `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
+	// The sequences of the releases that wait at the gate of a stage in which they have been aborted.
+	Aborted       []uint64 `protobuf:"varint,3,rep,packed,name=aborted,proto3" json:"aborted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stops) Reset() {
+	*x = Stops{}
+	mi := &file_fleet_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stops) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stops) ProtoMessage() {}
+
+func (x *Stops) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stops.ProtoReflect.Descriptor instead.
+func (*Stops) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Stops) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *Stops) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *Stops) GetAborted() []uint64 {
+	if x != nil {
+		return x.Aborted
+	}
+	return nil
+}
+
 // Tells a set of hosts which release to run. Policies such as waves produce assignments; hosts and relays only follow them.
 type Assignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4321,7 +4392,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4333,7 +4404,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4346,7 +4417,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{36}
+	return file_fleet_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Assignment) GetHosts() []byte {
@@ -4437,7 +4508,7 @@ type GoodReleases struct {
 
 func (x *GoodReleases) Reset() {
 	*x = GoodReleases{}
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4449,7 +4520,7 @@ func (x *GoodReleases) String() string {
 func (*GoodReleases) ProtoMessage() {}
 
 func (x *GoodReleases) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4462,7 +4533,7 @@ func (x *GoodReleases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoodReleases.ProtoReflect.Descriptor instead.
 func (*GoodReleases) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{37}
+	return file_fleet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GoodReleases) GetStable() *Release {
@@ -4490,7 +4561,7 @@ type PermitScope struct {
 
 func (x *PermitScope) Reset() {
 	*x = PermitScope{}
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4502,7 +4573,7 @@ func (x *PermitScope) String() string {
 func (*PermitScope) ProtoMessage() {}
 
 func (x *PermitScope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4515,7 +4586,7 @@ func (x *PermitScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
 func (*PermitScope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{38}
+	return file_fleet_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PermitScope) GetGroup() string {
@@ -4588,7 +4659,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4600,7 +4671,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4613,7 +4684,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{39}
+	return file_fleet_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Rollout) GetId() string {
@@ -4848,7 +4919,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4860,7 +4931,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4873,7 +4944,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{40}
+	return file_fleet_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -4953,7 +5024,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4965,7 +5036,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4978,7 +5049,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{41}
+	return file_fleet_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -5086,7 +5157,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_fleet_proto_msgTypes[42]
+	mi := &file_fleet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5098,7 +5169,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[42]
+	mi := &file_fleet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5111,7 +5182,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{42}
+	return file_fleet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Incident) GetKind() Incident_Kind {
@@ -5187,7 +5258,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5199,7 +5270,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5212,7 +5283,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{43}
+	return file_fleet_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Notification) GetType() string {
@@ -5281,7 +5352,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5293,7 +5364,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5306,7 +5377,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{44}
+	return file_fleet_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MissingHost) GetName() string {
@@ -5335,7 +5406,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5347,7 +5418,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5360,7 +5431,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{45}
+	return file_fleet_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -5411,7 +5482,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[46]
+	mi := &file_fleet_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5423,7 +5494,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[46]
+	mi := &file_fleet_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5436,7 +5507,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{46}
+	return file_fleet_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -5506,7 +5577,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_fleet_proto_msgTypes[47]
+	mi := &file_fleet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5518,7 +5589,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[47]
+	mi := &file_fleet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5531,7 +5602,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{47}
+	return file_fleet_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Proposal) GetBranch() string {
@@ -5636,7 +5707,7 @@ type BuildResult struct {
 
 func (x *BuildResult) Reset() {
 	*x = BuildResult{}
-	mi := &file_fleet_proto_msgTypes[48]
+	mi := &file_fleet_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5648,7 +5719,7 @@ func (x *BuildResult) String() string {
 func (*BuildResult) ProtoMessage() {}
 
 func (x *BuildResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[48]
+	mi := &file_fleet_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5661,7 +5732,7 @@ func (x *BuildResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResult.ProtoReflect.Descriptor instead.
 func (*BuildResult) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{48}
+	return file_fleet_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BuildResult) GetWithout() []string {
@@ -5866,7 +5937,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[49]
+	mi := &file_fleet_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5878,7 +5949,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[49]
+	mi := &file_fleet_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5891,7 +5962,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{49}
+	return file_fleet_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Commit) GetId() string {
@@ -6251,7 +6322,7 @@ type Tree struct {
 
 func (x *Tree) Reset() {
 	*x = Tree{}
-	mi := &file_fleet_proto_msgTypes[50]
+	mi := &file_fleet_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6263,7 +6334,7 @@ func (x *Tree) String() string {
 func (*Tree) ProtoMessage() {}
 
 func (x *Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[50]
+	mi := &file_fleet_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6276,7 +6347,7 @@ func (x *Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tree.ProtoReflect.Descriptor instead.
 func (*Tree) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{50}
+	return file_fleet_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Tree) GetCommit() string {
@@ -6333,7 +6404,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_fleet_proto_msgTypes[51]
+	mi := &file_fleet_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6345,7 +6416,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[51]
+	mi := &file_fleet_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6358,7 +6429,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{51}
+	return file_fleet_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Trial) GetBegan() *Stamp {
@@ -6539,7 +6610,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_fleet_proto_msgTypes[52]
+	mi := &file_fleet_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6551,7 +6622,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[52]
+	mi := &file_fleet_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6564,7 +6635,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{52}
+	return file_fleet_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -6698,7 +6769,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fleet_proto_msgTypes[53]
+	mi := &file_fleet_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6710,7 +6781,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[53]
+	mi := &file_fleet_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6723,7 +6794,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{53}
+	return file_fleet_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Hold) GetReason() Hold_Reason {
@@ -6758,7 +6829,7 @@ type HoldOrder struct {
 
 func (x *HoldOrder) Reset() {
 	*x = HoldOrder{}
-	mi := &file_fleet_proto_msgTypes[54]
+	mi := &file_fleet_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6770,7 +6841,7 @@ func (x *HoldOrder) String() string {
 func (*HoldOrder) ProtoMessage() {}
 
 func (x *HoldOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[54]
+	mi := &file_fleet_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6783,7 +6854,7 @@ func (x *HoldOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOrder.ProtoReflect.Descriptor instead.
 func (*HoldOrder) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{54}
+	return file_fleet_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *HoldOrder) GetBy() string {
@@ -6827,7 +6898,7 @@ type Round_Side struct {
 
 func (x *Round_Side) Reset() {
 	*x = Round_Side{}
-	mi := &file_fleet_proto_msgTypes[67]
+	mi := &file_fleet_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6839,7 +6910,7 @@ func (x *Round_Side) String() string {
 func (*Round_Side) ProtoMessage() {}
 
 func (x *Round_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[67]
+	mi := &file_fleet_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6852,7 +6923,7 @@ func (x *Round_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round_Side.ProtoReflect.Descriptor instead.
 func (*Round_Side) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{52, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *Round_Side) GetTree() *Tree {
@@ -7290,7 +7361,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
 	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
 	"\tfor_group\x18d \x01(\bR\bforGroup\x12\x16\n" +
-	"\x06stored\x18e \x01(\bR\x06stored\"\xee\a\n" +
+	"\x06stored\x18e \x01(\bR\x06stored\"\x9a\b\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -7316,10 +7387,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0fstated_drain_ms\x18\xf6\x05 \x01(\x03R\rstatedDrainMs\x12 \n" +
 	"\vrecent_bars\x18\xa8- \x01(\fR\n" +
 	"recentBars\x12*\n" +
-	"\x10recent_successes\x18\xa9- \x01(\fR\x0frecentSuccesses\x1aA\n" +
+	"\x10recent_successes\x18\xa9- \x01(\fR\x0frecentSuccesses\x12*\n" +
+	"\x05stops\x18\x802 \x01(\v2\x13.fleetwave.v1.StopsR\x05stops\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x92\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Q\n" +
+	"\x05Stops\x12\x16\n" +
+	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12\x16\n" +
+	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x18\n" +
+	"\aaborted\x18\x03 \x03(\x04R\aaborted\"\x92\x03\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12\x1b\n" +
@@ -7669,7 +7745,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -7720,46 +7796,47 @@ var file_fleet_proto_goTypes = []any{
 	(*Release)(nil),       // 46: fleetwave.v1.Release
 	(*Stage)(nil),         // 47: fleetwave.v1.Stage
 	(*Goal)(nil),          // 48: fleetwave.v1.Goal
-	(*Assignment)(nil),    // 49: fleetwave.v1.Assignment
-	(*GoodReleases)(nil),  // 50: fleetwave.v1.GoodReleases
-	(*PermitScope)(nil),   // 51: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 52: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 53: fleetwave.v1.Wave
-	(*Ending)(nil),        // 54: fleetwave.v1.Ending
-	(*Incident)(nil),      // 55: fleetwave.v1.Incident
-	(*Notification)(nil),  // 56: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 57: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 58: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 59: fleetwave.v1.Revert
-	(*Proposal)(nil),      // 60: fleetwave.v1.Proposal
-	(*BuildResult)(nil),   // 61: fleetwave.v1.BuildResult
-	(*Commit)(nil),        // 62: fleetwave.v1.Commit
-	(*Tree)(nil),          // 63: fleetwave.v1.Tree
-	(*Trial)(nil),         // 64: fleetwave.v1.Trial
-	(*Round)(nil),         // 65: fleetwave.v1.Round
-	(*Hold)(nil),          // 66: fleetwave.v1.Hold
-	(*HoldOrder)(nil),     // 67: fleetwave.v1.HoldOrder
-	nil,                   // 68: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 69: fleetwave.v1.Scope.ServicesEntry
-	nil,                   // 70: fleetwave.v1.Run.EnvEntry
-	nil,                   // 71: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 72: fleetwave.v1.Run.PortsEntry
-	nil,                   // 73: fleetwave.v1.Override.EnvEntry
-	nil,                   // 74: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 75: fleetwave.v1.Health.HeadersEntry
-	nil,                   // 76: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 77: fleetwave.v1.Comparison.HeadersEntry
-	nil,                   // 78: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                   // 79: fleetwave.v1.Goal.UnchangedSinceEntry
-	(*Round_Side)(nil),    // 80: fleetwave.v1.Round.Side
+	(*Stops)(nil),         // 49: fleetwave.v1.Stops
+	(*Assignment)(nil),    // 50: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),  // 51: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),   // 52: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 53: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 54: fleetwave.v1.Wave
+	(*Ending)(nil),        // 55: fleetwave.v1.Ending
+	(*Incident)(nil),      // 56: fleetwave.v1.Incident
+	(*Notification)(nil),  // 57: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 58: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 59: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 60: fleetwave.v1.Revert
+	(*Proposal)(nil),      // 61: fleetwave.v1.Proposal
+	(*BuildResult)(nil),   // 62: fleetwave.v1.BuildResult
+	(*Commit)(nil),        // 63: fleetwave.v1.Commit
+	(*Tree)(nil),          // 64: fleetwave.v1.Tree
+	(*Trial)(nil),         // 65: fleetwave.v1.Trial
+	(*Round)(nil),         // 66: fleetwave.v1.Round
+	(*Hold)(nil),          // 67: fleetwave.v1.Hold
+	(*HoldOrder)(nil),     // 68: fleetwave.v1.HoldOrder
+	nil,                   // 69: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 70: fleetwave.v1.Scope.ServicesEntry
+	nil,                   // 71: fleetwave.v1.Run.EnvEntry
+	nil,                   // 72: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 73: fleetwave.v1.Run.PortsEntry
+	nil,                   // 74: fleetwave.v1.Override.EnvEntry
+	nil,                   // 75: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 76: fleetwave.v1.Health.HeadersEntry
+	nil,                   // 77: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 78: fleetwave.v1.Comparison.HeadersEntry
+	nil,                   // 79: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                   // 80: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Round_Side)(nil),    // 81: fleetwave.v1.Round.Side
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	68,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	69,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	16,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
 	17,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
 	0,   // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	69,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	70,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
 	15,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
 	22,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
 	20,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
@@ -7777,20 +7854,20 @@ var file_fleet_proto_depIdxs = []int32{
 	26,  // 20: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
 	3,   // 21: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
 	28,  // 22: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
-	70,  // 23: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	71,  // 24: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	71,  // 23: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	72,  // 24: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
 	32,  // 25: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
 	4,   // 26: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
 	34,  // 27: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	5,   // 28: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
 	31,  // 29: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
 	6,   // 30: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	72,  // 31: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	73,  // 31: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
 	35,  // 32: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	73,  // 33: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	74,  // 34: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	75,  // 35: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	76,  // 36: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	74,  // 33: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	75,  // 34: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	76,  // 35: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	77,  // 36: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
 	44,  // 37: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
 	42,  // 38: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
 	40,  // 39: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
@@ -7803,94 +7880,95 @@ var file_fleet_proto_depIdxs = []int32{
 	14,  // 46: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
 	14,  // 47: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
 	7,   // 48: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	77,  // 49: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	78,  // 50: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	78,  // 49: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	79,  // 50: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
 	14,  // 51: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
 	14,  // 52: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
 	14,  // 53: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
 	14,  // 54: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
 	29,  // 55: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
 	35,  // 56: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	49,  // 57: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	50,  // 57: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
 	46,  // 58: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
 	46,  // 59: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	79,  // 60: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	80,  // 60: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
 	47,  // 61: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
 	29,  // 62: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
 	42,  // 63: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	46,  // 64: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	46,  // 65: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	47,  // 66: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	50,  // 67: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	46,  // 68: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	46,  // 69: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	46,  // 70: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	46,  // 71: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	37,  // 72: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	14,  // 73: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	53,  // 74: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	54,  // 75: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	58,  // 76: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	14,  // 77: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	14,  // 78: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 79: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 80: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	14,  // 81: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	14,  // 82: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	57,  // 83: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	8,   // 84: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	14,  // 85: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	14,  // 86: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	52,  // 87: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	41,  // 88: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	62,  // 89: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	62,  // 90: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	55,  // 91: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	14,  // 92: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	14,  // 93: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	14,  // 94: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	60,  // 95: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	9,   // 96: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	14,  // 97: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	14,  // 98: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	14,  // 99: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	14,  // 100: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	59,  // 101: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	61,  // 102: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	62,  // 103: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	14,  // 104: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	41,  // 105: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	64,  // 106: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	66,  // 107: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	67,  // 108: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	61,  // 109: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	14,  // 110: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	14,  // 111: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	14,  // 112: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	65,  // 113: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	65,  // 114: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	65,  // 115: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	80,  // 116: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	80,  // 117: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	14,  // 118: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	14,  // 119: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	14,  // 120: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	10,  // 121: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	11,  // 122: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	12,  // 123: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	14,  // 124: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 125: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	33,  // 126: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	30,  // 127: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	33,  // 128: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	36,  // 129: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	63,  // 130: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	7,   // 131: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	132, // [132:132] is the sub-list for method output_type
-	132, // [132:132] is the sub-list for method input_type
-	132, // [132:132] is the sub-list for extension type_name
-	132, // [132:132] is the sub-list for extension extendee
-	0,   // [0:132] is the sub-list for field type_name
+	49,  // 64: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	46,  // 65: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	46,  // 66: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	47,  // 67: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	51,  // 68: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	46,  // 69: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	46,  // 70: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	46,  // 71: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	46,  // 72: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	37,  // 73: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	14,  // 74: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	54,  // 75: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	55,  // 76: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	59,  // 77: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	14,  // 78: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	14,  // 79: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 80: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 81: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	14,  // 82: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	14,  // 83: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	58,  // 84: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	8,   // 85: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	14,  // 86: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	14,  // 87: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	53,  // 88: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	41,  // 89: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	63,  // 90: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	63,  // 91: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	56,  // 92: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	14,  // 93: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	14,  // 94: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	14,  // 95: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	61,  // 96: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	9,   // 97: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	14,  // 98: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	14,  // 99: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	14,  // 100: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	14,  // 101: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	60,  // 102: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	62,  // 103: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	63,  // 104: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	14,  // 105: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	41,  // 106: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	65,  // 107: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	67,  // 108: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	68,  // 109: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	62,  // 110: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	14,  // 111: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	14,  // 112: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	14,  // 113: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	66,  // 114: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	66,  // 115: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	66,  // 116: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	81,  // 117: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	81,  // 118: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	14,  // 119: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	14,  // 120: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	14,  // 121: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	10,  // 122: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	11,  // 123: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	12,  // 124: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	14,  // 125: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 126: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	33,  // 127: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	30,  // 128: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	33,  // 129: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	36,  // 130: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	64,  // 131: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	7,   // 132: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	133, // [133:133] is the sub-list for method output_type
+	133, // [133:133] is the sub-list for method input_type
+	133, // [133:133] is the sub-list for extension type_name
+	133, // [133:133] is the sub-list for extension extendee
+	0,   // [0:133] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -7906,7 +7984,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      13,
-			NumMessages:   68,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

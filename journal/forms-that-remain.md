@@ -25,7 +25,6 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | CN102 | A `rollback` during an upload withdraws the sound release, which is the one that `status` shows. |
 | CO70 | A release still passes its gate if its bad setting or secret was replaced together with the build. |
 | CO73 | At a full gate, the newest approved release gives way to a later one, which needs its own approval. |
-| OR83 | A restore still loses the pause of a rollout that has opened no wave, or its last. |
 | SE27 | If no relay has the last goal, the API's Keep takes whichever its caller has found on hosts. |
 | K4 | With 9,000 audit records, labels that 0.2.0 gave after the backup are still undone. |
 | CN16 | On a terminal that does not mark pastes, one that stalls for over a second after its first line is cut. |

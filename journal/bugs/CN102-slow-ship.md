@@ -11,3 +11,8 @@
 **Cost.** Two more reads. An order that is committed between the second and the start is not seen.
 
 **Test.** cmd/fleetwave/testdata/slow-ship.txtar
+
+## What has no fix
+
+A build has been registered, and no store has it yet. Somebody runs `rollback`. In one history they mean that upload. In the other the live release is bad, and the upload is a colleague's, or was killed long ago.
+The requests are the same. The order acts on what `status` shows, since a refusal would let any dead upload hold up a rollback. `knownbugs/run CN102` shows it.

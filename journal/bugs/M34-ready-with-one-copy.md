@@ -13,3 +13,7 @@
 **Cost.** After a failover, a first wave waits for the stores to connect.
 
 **Test.** `rollout.TestNoRolloutOpensOnTheLastWordOfAStoreThatIsGone`
+
+## Why the rest has no fix
+
+A store whose connection broke ten seconds ago may have lost its disk, or may be connecting to a new leader. A chunk that nobody has read since it was written may be sound or spoilt. In each pair the leader has heard the same. `knownbugs/run M34` shows the first.

@@ -11,3 +11,7 @@
 **Cost.** Somebody must resume it.
 
 **Test.** `state.TestKeepLeavesAnEarlyWaveAndItsTurnsAsTheyAre`
+
+## The forms that remained
+
+Goals now show a pause: see GE10.

@@ -29,3 +29,15 @@ An early wave has the old version until then, which in a frozen service is after
 ## The forms that remained
 
 See ME6 and OR67. An early wave still has the old value until the new one has rolled out by itself.
+
+## Why the early wave stays so
+
+In these two histories, an early wave is healthy with a new build and a new secret, and an operator runs `rollback`:
+
+1. The build is bad, and the old value has just been revoked. The wave should keep the new one.
+2. The new value is wrong, in a way that no health check sees. The wave should go back to the release that every other host runs.
+
+The orders and reports are the same. In the first, all the other hosts still have the revoked value too, so keeping the new one saves only the wave. In the second, keeping it leaves a confirmed rollback without effect. So the wave goes back.
+
+Two ways to choose otherwise were designed, and not built. Starting the secret's own rollout in the same entry, with the wave's hosts, would take it on to all hosts through the rollback's freeze. A lasting assignment for those hosts would give a stage two stable releases,
+which turns, comparisons, soaks, `keep` and the bound on a goal's size all take to be impossible.

@@ -33,6 +33,7 @@ var laterVersion = mutation.Bug{Name: "later-version", Edits: []mutation.Edit{
 		svc.Bars = append(svc.Bars, &api.Bar{Build: svc.Stable().Build, Made: s.data.Now})
 	case "falling epoch":
 		svc.Goal = fleet.ShallowCopy(svc.Goal)
+		svc.Goal.Stops = svc.stops() // Otherwise a sound goal would replace it.
 		svc.Goal.Epoch--
 	}`},
 	{File: "internal/control/state/migrations.go", Old: "const leastVersion = 3", New: `const leastVersion = 3

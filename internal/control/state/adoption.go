@@ -15,8 +15,12 @@ import (
 // This file is the plain keep. It brings a record up to the last goal, so that the next goal moves no host. Whatever the record has stays,
 // unless the goal shows that it has been undone or replaced.
 
-// byUnknown is the author of an order that only the goal shows.
-const byUnknown = "unknown"
+const (
+	// byUnknown is the author of an order that only the goal shows.
+	byUnknown = "unknown"
+	// afterLostReleases is the reason of a lost rollout whose previous release may be another than its record says.
+	afterLostReleases = "some releases before it are lost"
+)
 
 func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
 	placement := cmp.Or(svc.Loss.Placement, svc.Spec)
@@ -28,6 +32,7 @@ func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
 	sameStable := slices.EqualFunc(stages, svc.stableReleases(), func(stage *stageInGoal, r *api.Release) bool { return stage.stable.GetId() == r.GetId() })
 	if r := svc.Running(); r != nil && inRollout >= 0 && stages[inRollout].wave.Release.Rollout == r.Id && sameStable && svc.Loss.Placement == nil {
 		s.adoptWaves(svc, r, stages)
+		s.placeForgottenHosts(svc, stages)
 		return nil
 	}
 
@@ -47,7 +52,15 @@ func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
 		s.adoptRollout(svc, inRollout, stages)
 	}
 	s.keepSettings(svc, last, recorded)
+	s.placeForgottenHosts(svc, stages)
 	return nil
+}
+
+// placeForgottenHosts leaves the hosts that have yet to come back on record in the stages that the goal gives them.
+func (s *State) placeForgottenHosts(svc *Service, stages []*stageInGoal) {
+	for i, stage := range svc.Stages[:svc.lastStage()] {
+		stage.Hosts = fleet.EncodeHosts(roaring.Or(Hosts(stage.Hosts), s.offRecord(stages[i].hosts)))
+	}
 }
 
 // A stageInGoal is what a goal says of one stage.
@@ -172,6 +185,12 @@ func (s *State) adoptGoodReleases(svc *Service, stage int, inGoal *stageInGoal) 
 			previous := at(record.Good, slices.IndexFunc(record.Good, func(good *api.Release) bool { return good.Sequence < r.Sequence }))
 			record.Good = withRelease(record.Good, s.recordLostSuccess(svc, stage, r, previous))
 		}
+	}
+	// The first of the older releases is the one before the stable one, unless that is the fallback.
+	known := func(r *api.Release) bool { return r.Id == inGoal.olderGood[0] }
+	if r := svc.Rollout(svc.StableIn(stage).GetRollout()); r.GetOrderedBy() == byUnknown && len(inGoal.olderGood) > 0 && !slices.ContainsFunc(record.Good, known) {
+		marked := fleet.ShallowCopy(r) // A dry run shares the rollouts with the real state.
+		marked.Reason, svc.Rollouts[slices.Index(svc.Rollouts, r)] = afterLostReleases, marked
 	}
 	for _, r := range at(svc.Stages, stage+1).GetGood() {
 		record.Good = withRelease(record.Good, r)

@@ -58,6 +58,7 @@ func (svc *Service) deriveGoal() *api.Goal {
 		Assignments: svc.assignments(), Stable: last.Release, Fallback: last.Fallback, OlderGood: last.OlderGood,
 		Stage: svc.prefetches(), Withdrawn: slices.Clone(svc.Withdrawn), Traffic: svc.trafficPolicy(), UpcomingSecrets: svc.upcomingSecrets(),
 		StopFirstThrough: svc.StopFirstThrough,
+		Stops:            svc.stops(),
 		StatedDrainMs:    fleet.StatedDrainMs(svc.Spec.GetRun()),
 		ForbidsSharing:   !svc.Spec.GetStartFirstStated(),
 	}

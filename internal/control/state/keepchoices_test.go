@@ -5,6 +5,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func inNoStore(l *Log, word string) {
@@ -41,5 +42,34 @@ func TestKeepReturnsToNoFormerDataFolder(t *testing.T) {
 	applyRun(l, true, move)
 	if l.Must(keepOf(last, &api.KeepRequest{Build: BuildID("v1")})); l.Svc().Stable().Run.Data != "elsewhere" {
 		t.Errorf("hosts get %v", l.Svc().Stable().Run)
+	}
+}
+
+func TestKeepLeavesAForgottenHostInItsStage(t *testing.T) {
+	l := stagedByHand(t, true)
+	if err := applyChanged(l, func(spec *api.Service) { spec.Stages[0].Hosts = onlyRegion(l.Node("h1").Region) }); err != nil {
+		t.Fatal(err)
+	}
+	var newer *api.Node
+	last := restoredAfter(l, func() {
+		l.Enrol(api.Role_ROLE_HOST, &api.Node{Name: "newer", Region: l.Node("h1").Region})
+		newer = l.Node("newer")
+		l.Must(succeed(opened(l, "v2"), int(newer.Number)))
+	})
+	if kept(l, last); fleet.Assign(l.Svc().Goal, newer).GetRelease().GetBuild() != BuildID("v2") || l.NeedsRegrouping(l.Svc()) {
+		t.Errorf("it is to run %v", fleet.Assign(l.Svc().Goal, newer).GetRelease())
+	}
+}
+
+func TestARollbackThatMayBeMeantForALostSettingBarsNoBuild(t *testing.T) {
+	for _, change := range []func(*Log){func(l *Log) { changed(l, mode("new")) }, func(l *Log) { rotated(l, "main-2") }} {
+		l := withPasswords(t)
+		first := l.Svc().Stable().Rollout
+		kept(l, restoredAfter(l, func() {
+			shipped(l, "v2")
+			change(l)
+		}))
+		rejected(l, rollback(), "--to "+first)
+		l.Must(rollbackBy(&api.RollbackRequest{To: first}))
 	}
 }

@@ -16,7 +16,10 @@ import (
 // The leader says so itself if no backup was restored, and the relays show that the record lacks no goal.
 // What hosts run is taken from the last goal, which they and the relays still have with the fleet's signature on it.
 
-const whyForgotten = "the controllers have lost what became of it"
+const (
+	whyForgotten = "the controllers have lost what became of it"
+	frozenByLoss = "the controllers may have lost decisions, in a restore or an overrule"
+)
 
 // noteLoss has a service wait for that order. It also freezes it, since a freeze or a bar may be among what was lost.
 func (svc *Service) noteLoss(fromBackup bool) {
@@ -30,7 +33,7 @@ func (svc *Service) noteLoss(fromBackup bool) {
 	if svc.MayRunUnrecorded { // Hosts have had none of its goals, so any that they have is a lost one.
 		svc.Loss.KnownEpoch, svc.Loss.KnownRevision = 0, 0
 	}
-	svc.FrozenBecause, svc.Next = cmp.Or(svc.FrozenBecause, "the controllers may have lost decisions, in a restore or an overrule"), nil
+	svc.FrozenBecause, svc.Next = cmp.Or(svc.FrozenBecause, frozenByLoss), nil
 }
 
 // awaitOperator keeps the leader from ending any of the present waits by itself, as after a backup.
@@ -102,11 +105,11 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 	svc.skipLostSequences(cmd.LastGoal)
 	barred := s.barWithdrawn(svc, last, cmd.Decided)
 	svc.recoverBars(last)
+	svc.recoverPause(cmd, last)
+	s.recordLostAborts(svc, last)
+	onlyFrozenByLoss := loss.Froze
 	if r := svc.Running(); r != nil && s.now() >= GiveUpAt(r) {
 		s.giveUp(svc, r)
-	}
-	if r := svc.Running(); len(r.GetWaves()) > 0 && loss.FromBackup && !req.Recorded && (!InLastWave(r) || svc.Turns.GetWaiting() != nil) {
-		r.PausedBy = cmp.Or(r.PausedBy, cmd.By+": the restore may have lost a pause") // No goal shows one.
 	}
 	s.recallLost(svc, last, cmd.Decided)
 	if last != nil {
@@ -119,11 +122,14 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 	by := cmp.Or(cmd.By, byTrain)
 	s.record(by, "had the hosts of %s keep build %s%s", svc.Name(), cmp.Or(fleet.Short(svc.Stable().GetBuild()), "none"), suffix(": ", req.Reason))
 	switch {
-	case !loss.Froze:
+	case !onlyFrozenByLoss:
 	case barred != "" && svc.Spec.Source != nil:
 		svc.FrozenBecause = "build " + fleet.Short(barred) + " was rolled back before the restore, and the branch may still have its fault"
 	case last != nil && svc.lostHold() != "":
 		svc.FrozenBecause = "hosts run a build that leaves out commit " + fleet.Short(svc.lostHold()) + ": hold it again first, or it will ship"
+	case !loss.Froze: // A paused rollout has just run out of time.
+	case svc.lostFreeze(last) != "":
+		svc.FrozenBecause = svc.lostFreeze(last)
 	case req.Thaw && last == nil && !loss.FromBackup:
 		svc.FrozenBecause = "" // Nothing is known to be lost, so it goes on as before.
 	case req.Thaw && svc.hotfix() == nil:

@@ -50,7 +50,7 @@ func (s *State) undoRollout(svc *Service, cmd *api.Command, req *api.RollbackReq
 	}
 	undo := svc.relistSuccesses(bad.Release.Build)
 	f := svc.faultOf(bad, true)
-	if err := cmp.Or(svc.checkSomethingIsLeft(bad, f), s.checkReturns(svc, cmd, f), s.checkBarsNothingUnseen(svc, bad, f)); err != nil {
+	if err := cmp.Or(svc.checkSomethingIsLeft(bad, f), s.checkReturns(svc, cmd, f), s.checkBarsNothingUnseen(svc, bad, f), svc.checkBroughtItsBuild(f)); err != nil {
 		undo()
 		return nil, err
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -142,6 +144,17 @@ func (s *State) checkBarsNothingUnseen(svc *Service, bad *api.Rollout, f fault) 
 		}
 	}
 	return nil
+}
+
+// checkBroughtItsBuild refuses to bar the build of a success that only a goal has shown, if a lost release may have brought that build before it.
+func (svc *Service) checkBroughtItsBuild(f fault) error {
+	r := svc.Rollout(f.origin.Rollout)
+	lost := r.GetOrderedBy() == byUnknown && r.Reason == afterLostReleases
+	if !lost || !f.newBuild || f.before == nil || f.origin.Sequence == f.before.Sequence+1 || proto.Equal(f.origin.Run, f.before.Run) {
+		return nil
+	}
+	return reject(Conflict, "a restore has lost whether rollout %s brought build %s, or only settings or a secret. To undo and bar the build, "+
+		"run `fleetwave rollback %s --to %s`; otherwise apply the file, or set the secret, that you want", r.Id, fleet.Short(r.Release.Build), svc.Name(), f.before.Rollout)
 }
 
 // superseded reports whether a release that has succeeded is no longer a good one, or every stage has gone on to other code.

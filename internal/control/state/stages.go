@@ -93,9 +93,14 @@ func (s *State) placedIn(svc *Service, stage int, counting *api.Rollout) *roarin
 	s.Members(svc)
 	moving := roaring.Xor(Hosts(svc.Stages[stage].Hosts), svc.selected[stage])
 	if !moving.IsEmpty() {
-		moving.And(roaring.Or(Hosts(counting.GetCountedHosts()), Hosts(counting.GetIgnoredHosts())))
+		moving.And(roaring.FastOr(Hosts(counting.GetCountedHosts()), Hosts(counting.GetIgnoredHosts()), s.offRecord(moving)))
 	}
 	return roaring.Xor(svc.selected[stage], moving)
+}
+
+// offRecord returns those of some hosts that a restore has forgotten. They stay in their stages until they are back, since their labels are not known.
+func (s *State) offRecord(hosts *roaring.Bitmap) *roaring.Bitmap {
+	return roaring.BitmapOf(slices.DeleteFunc(hosts.ToArray(), func(number uint32) bool { return s.Host(number) != nil })...)
 }
 
 // checkStaysInStage refuses labels that put a host in a later stage than that of a rollout which counts it. It would get that release

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
@@ -33,12 +34,20 @@ func (a *app) keepCommand() *cobra.Command {
 			if request.Build != "" && (len(args) == 0 || request.Recorded) {
 				return usageError("--build needs a SERVICE, and does not go with --recorded")
 			}
-			services, err := a.awaitingKeep(ctx, args)
-			if err != nil {
+			if err := a.client.RefreshMemberList(ctx); err != nil {
 				return refusedError(err)
 			}
 			goals := goalcall.NewClient(a.id)
 			defer goals.Close()
+			if (len(args) == 0 || args[0] == fleet.AgentService) && !request.Recorded {
+				if err := a.recordLostUpgrades(ctx, goals, key); err != nil {
+					return refusedError(err)
+				}
+			}
+			services, err := a.awaitingKeep(ctx, args)
+			if err != nil {
+				return refusedError(err)
+			}
 			var refusals []error
 			for _, service := range services {
 				order := proto.CloneOf(&request)
@@ -63,10 +72,23 @@ func (a *app) keepCommand() *cobra.Command {
 	return a.onService(c)
 }
 
+// recordLostUpgrades creates the agents' service again if only relays know it. Unlike any other, it has no file that an operator could apply.
+func (a *app) recordLostUpgrades(ctx context.Context, goals *goalcall.Client, key string) error {
+	if _, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: fleet.AgentService}); connect.CodeOf(err) != connect.CodeNotFound {
+		return err
+	}
+	if goals.Ask(ctx, fleet.AgentService, a.id.Servers(api.Role_ROLE_RELAY)).Newest == nil {
+		return nil
+	}
+	_, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: partKey(key, "+agents"), Service: fleet.AgentSpec(upgradeWaves, upgradeBake)})
+	a.preparations = a.client.CarriedOut()
+	return err
+}
+
 // awaitingKeep returns the service that was named, or else all that wait.
 func (a *app) awaitingKeep(ctx context.Context, named []string) (services []string, err error) {
-	if err := a.client.RefreshMemberList(ctx); err != nil || len(named) > 0 {
-		return named, err
+	if len(named) > 0 {
+		return named, nil
 	}
 	list, err := a.client.ListServices(ctx, &api.ListServicesRequest{})
 	for _, s := range list.GetServices() {

@@ -19,6 +19,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
+// These are the defaults of an upgrade.
+var upgradeWaves, upgradeBake = []float64{1, 10, 100}, time.Minute
+
 func (a *app) upgradeCommand() *cobra.Command {
 	var (
 		request = api.StartRolloutRequest{Service: fleet.AgentService, IfIdle: true}
@@ -61,9 +64,9 @@ func (a *app) upgradeCommand() *cobra.Command {
 			request.Key, request.Policy = key, spec.Policy
 			return a.ship(ctx, &request, []string{build}, &programFlags{}, detach)
 		})
-	c.Flags().Float64SliceVar(&waves, "waves", []float64{1, 10, 100}, "the `percentages` of hosts that each wave reaches, ending in 100")
+	c.Flags().Float64SliceVar(&waves, "waves", upgradeWaves, "the `percentages` of hosts that each wave reaches, ending in 100")
 	c.Flags().Lookup("waves").DefValue = "1,10,100"
-	c.Flags().DurationVar(&bake, "bake", time.Minute, "how long the new agents of each wave must stay healthy")
+	c.Flags().DurationVar(&bake, "bake", upgradeBake, "how long the new agents of each wave must stay healthy")
 	c.Flags().BoolVar(&request.DespiteFreeze, "despite-freeze", false, "go ahead although upgrades are frozen, as they are after a rollback")
 	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once the stores have the binaries, without waiting for the rollout to end")
 	return c

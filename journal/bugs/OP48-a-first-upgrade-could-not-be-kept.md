@@ -1,0 +1,13 @@
+# OP48: after a restore, a first upgrade could be neither kept nor rolled back
+
+**Found by** a tester (a model), in "operations-3".
+
+**How it showed.** Both orders asked for a service file, which the agents have none of.
+
+**Cause.** Only `upgrade` made that service.
+
+**Fix.** `keep` makes it if a relay has its goal.
+
+**Cost.** One more question to each relay. If all have restarted, only hosts know of it, and the way is still to run `upgrade` and then `keep`.
+
+**Test.** The tester's script.
