@@ -143,12 +143,10 @@ func (l *launcher) run(ctx context.Context, next Handover) error {
 		} else if !c.failure.NotStarted || next.PermitEnds == 0 {
 			l.avoid = append(l.avoid, next.To.SHA256)
 		}
-		if !c.failure.Unproved { // Then the next agent must find out at once whether there is an outage.
-			if l.ready {
-				l.progress()
-			}
-			l.avoidWithdrawn()
+		if l.ready {
+			l.progress()
 		}
+		l.avoidWithdrawn()
 		next, l.failures = Handover{To: l.fallback()}, append(l.failures, c.failure)
 	}
 	return nil

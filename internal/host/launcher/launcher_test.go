@@ -167,3 +167,11 @@ func TestAnAgentThatWasWithdrawnMeanwhileIsNotStartedAfterAFailure(t *testing.T)
 	r.withdrawn = func([]Agent) []string { return []string{withdrawn.SHA256} }
 	r.expect(Handover{To: broken}, "4.0.0 2.0.0", "status 1")
 }
+
+func TestAnAgentThatWasWithdrawnMeanwhileIsNotStartedAfterATrialThatHangs(t *testing.T) {
+	r := newRig(t)
+	withdrawn := r.agent("3.0.0", stops)
+	r.must(r.folder.Write(Record{Confirmed: []Agent{withdrawn, r.agent("2.0.0", stops)}}))
+	r.withdrawn = func([]Agent) []string { return []string{withdrawn.SHA256} }
+	r.expect(onTrial(r.agent("4.0.0", "exec sleep 60")), "4.0.0 2.0.0", "get a permit")
+}
