@@ -112,6 +112,7 @@ day and a 10 GB program.
 | [containers](containers.md) | Where an image's owners and links live, how a permit holds through runc, and users and limits for every program. |
 | [supervisor](supervisor.md) | Starting inside a permit, and switching without losing a request. |
 | [fronts](fronts.md) | Steering connections in the kernel, and what made the http front cheaper. |
+| [contradictions](contradictions.md) | What became of the statements of 0.3.0 that could not both hold. |
 | [what-a-thief-keeps](what-a-thief-keeps.md) | The holes that stay open, and what closing each would take. |
 | [what-a-program-sees](what-a-program-sees.md) | Redirects in a health check, paths byte for byte, and the address that a proxied client comes from. |
 | [keeping-a-healthy-program](keeping-a-healthy-program.md) | When the earlier build will not start beside a rolled-back one, another host finds out why. |

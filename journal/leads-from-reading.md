@@ -4,5 +4,4 @@ A second reader (a model) read 4f4378ec to 9a75fb93, and ran nothing. The other 
 
 | Where | What may go wrong |
 |---|---|
-| state/forge.go | Changing or removing `source.forge` abandons proposals, as in CN54. |
 | relay | It keeps its route through a follower after the network has healed. |

@@ -96,7 +96,7 @@ func runFields(r *api.Run, startFirstStated *bool) fields {
 	return fields{
 		// Required, except in a container. A list of arguments, or a line. A line that needs a shell should begin with `exec`.
 		"command": command(&r.Command),
-		// Variables: a value, which every node can read, `{secret: NAME}` or `{secret_file: NAME}`. In a value, `${PORT}`, `${PORT_NAME}` and `${DATA}` are replaced.
+		// Variables: a value, which is not kept secret, `{secret: NAME}` or `{secret_file: NAME}`. In a value, `${PORT}`, `${PORT_NAME}` and `${DATA}` are replaced.
 		"env": func(v value) { r.Env, r.Secrets = environment(v) },
 		// A list of variables that differ on some hosts. The last match wins.
 		"overrides": sections(&r.Overrides, overrideFields),
