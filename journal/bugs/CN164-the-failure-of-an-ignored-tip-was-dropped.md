@@ -6,8 +6,8 @@
 
 **Cause.** Only a build made such a tip stand for the commits before it.
 
-**Fix.** A failure is recorded for the last commit that counts. A first try recorded it for the tip, and so blamed a commit of documents.
+**Fix.** Such a failure is refused, with the command that gives it to the earlier commit. A first try recorded it for the tip, and so blamed a commit of documents. A second was [TR105](TR105-a-failure-was-put-on-an-earlier-commit.md).
 
-**Cost.** None.
+**Cost.** That refusal.
 
-**Test.** `TestThePublishedFailureOfAnIgnoredTipCountsForTheCommitsBeforeIt`.
+**Test.** `TestAFailureThatMayBeAnEarlierCommitsIsNeitherDroppedNorGuessedAt`.

@@ -92,11 +92,11 @@ func (s *State) publish(svc *Service, by string, req *api.PublishRequest) error 
 		return nil
 	}
 	if earlier := svc.unpublishedBefore(c); c.Ignored && earlier != nil { // CI may build only the tip of each push.
-		if req.Build != "" {
-			c.Ignored = false
-		} else {
-			c = earlier // The files that count are the same in both.
+		if req.Build == "" {
+			return reject(Conflict, "commit %s changes nothing under source.paths, and %s before it has no build yet: "+
+				"if the failure is that one's too, publish it with --commit %[2]s", fleet.Short(c.Id), fleet.Short(earlier.Id))
 		}
+		c.Ignored = false
 	}
 	c.Results = []*api.BuildResult{{
 		Builder: by, Ended: s.data.Now, TookMs: s.data.Now.FleetMs - c.Seen.FleetMs, Build: req.Build, Failure: fleet.Clip(req.Failure, maxFailureBytes),

@@ -146,13 +146,13 @@ func TestAnIgnoredTipCarriesNoCommitThatCIHasFailed(t *testing.T) {
 	}
 }
 
-func TestThePublishedFailureOfAnIgnoredTipCountsForTheCommitsBeforeIt(t *testing.T) {
+func TestAFailureThatMayBeAnEarlierCommitsIsNeitherDroppedNorGuessedAt(t *testing.T) {
 	l := New(t, 3, nil)
 	editSource(l, func(src *api.Source) { src.BuildCommand, src.Output = "", "" })
 	l.Merge("bad")
 	observe(l, &api.Commit{Id: "news", Ignored: true})
-	l.Must(&api.Command{Kind: &api.Command_Publish{Publish: &api.PublishRequest{Commit: "news", Failure: "the tests fail"}}})
-	if len(l.Svc().CommitByID("bad").Results) == 0 || len(l.Svc().CommitByID("news").Results) > 0 {
-		t.Errorf("the commits are %v", l.Svc().Commits)
+	err := l.Do(&api.Command{Kind: &api.Command_Publish{Publish: &api.PublishRequest{Commit: "news", Failure: "the tests fail"}}}).Err
+	if err == nil || len(l.Svc().CommitByID("bad").Results) > 0 {
+		t.Errorf("it gave %v, and the commits are %v", err, l.Svc().Commits)
 	}
 }
