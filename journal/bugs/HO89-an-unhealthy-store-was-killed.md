@@ -8,7 +8,7 @@
 
 **Fix.** The question is now what the home holds, and not what this program wrote. Every file counts, but for two kinds that programs without data leave too:
 
-- A hidden file that has only ever changed while some program was starting. No client's write can be in it. One file in the service's folder has the time up to which that is so. It moves on at the end of a start only if nothing counted before that start, so a dump stays a dump although each start rewrites it. Without that file everything counts.
+- A hidden file that has only ever changed while some program was starting. No client's write can be in it. One file beside the home has the time up to which that is so. It moves on at the end of a start only if nothing counted before that start, so a dump stays a dump although each start rewrites it. Without that file everything counts.
 - A file that is named like a log, unless it has changed since the checks failed ([HO88](HO88-a-stray-file-kept-a-hung-program-alive.md)).
 
 Before a kill the supervisor waits for the disk without limit, and an unreadable home counts as in use.

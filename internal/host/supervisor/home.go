@@ -52,7 +52,7 @@ func (h home) seemsInUse(status *api.Program) bool {
 func (h home) watchSetUp(ctx context.Context) (ended func()) {
 	ctx, cancel := withRunningTimeout(ctx, maxHomeWait)
 	defer cancel()
-	if h.path == "" || !holdsInTime(ctx, func() bool { return !volume.ShowsAStore(h.path, volume.SetUpAt(h.path), time.Now().Add(maxHomeWait)) }) {
+	if h.path == "" || !holdsInTime(ctx, func() bool { return volume.IsOnlySetUp(h.path) }) {
 		return func() {}
 	}
 	return func() { go volume.NoteSetUp(h.path, time.Now()) }

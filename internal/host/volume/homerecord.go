@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // A home that has files is recorded beside the identity, as a run.data folder is, and no program starts without it. One without files has
@@ -22,7 +23,7 @@ func RecordHomes(dataDir string) (err error) {
 	}
 	for _, id := range usersWithHomes(users) {
 		if file := HomeIn(records, id); !isFile(file) {
-			if home, _ := filepath.EvalSymlinks(HomeIn(users, id)); home != "" && mayHaveWrites(home) {
+			if home, _ := filepath.EvalSymlinks(HomeIn(users, id)); home != "" && HasKeptFiles(home) {
 				err = errors.Join(err, recordHome(home, file))
 			}
 		}
@@ -80,7 +81,7 @@ func (k *Keeper) keepHome(id uint32, idle bool) (home string, inUse bool, err er
 			home = known.Path
 		}
 	}
-	if mayHaveWrites(home) {
+	if HasKeptFiles(home) {
 		// These files may be an old copy, beneath the home's disk or above it.
 		if known != nil && (isSameFile(known.Path, home) && !isLink(known.Path) || !isMountPoint(known.MountPoint)) {
 			if lack := known.lackOf(describe(home)); lack != "" {
@@ -96,13 +97,13 @@ func (k *Keeper) keepHome(id uint32, idle bool) (home string, inUse bool, err er
 	case unreadable != nil && isFile(file):
 		return "", false, fmt.Errorf("its home is empty, and %w", unreadable)
 	}
-	return home, HasKeptFiles(home), nil
+	return home, false, nil
 }
 
 // filesWereDeleted reports whether the recorded home is still there, and has no files.
 func (r *record) filesWereDeleted() bool {
 	now, _ := describe(r.Path)
-	return r.isSameFolder(now) && !mayHaveWrites(r.Path)
+	return r.isSameFolder(now) && !ShowsAStore(r.Path, time.Time{}, time.Time{})
 }
 
 func isSameFile(a, b string) bool {

@@ -118,16 +118,35 @@ func TestAnOldCopyOfAHomeDoesNotStandInForItsDisk(t *testing.T) {
 	openHome(t, k)
 }
 
-func TestAHomeIsNotMissedForAToolsFileOrOneThatWasDeleted(t *testing.T) {
+func TestAHomeIsNotMissedForAFileThatWasDeletedBeforeTheDrain(t *testing.T) {
 	k := newKeeper(t)
 	mountDisks(t, k.IdentityDir, k.DataDir)
 	home := writeOrders(t, openHome(t, k))
-	do(t, os.WriteFile(home+"/.toolrc", []byte("colour"), 0o600))
-	NoteSetUp(home, time.Now())
 	do(t, RecordHomes(k.DataDir), os.Remove(home+"/orders"))
 	ForgetEmptiedHomes(k.DataDir)
 	do(t, RecordHomes(k.DataDir), os.RemoveAll(UsersDir(k.DataDir)))
 	openHome(t, k)
+}
+
+func TestAHomeIsMissedForAHiddenFileThatAStartHasMade(t *testing.T) {
+	k := newKeeper(t)
+	mountDisks(t, k.IdentityDir, k.DataDir)
+	home := openHome(t, k)
+	do(t, os.WriteFile(home+"/.key", []byte("secret"), 0o600))
+	NoteSetUp(home, time.Now())
+	do(t, RecordHomes(k.DataDir))
+	ForgetEmptiedHomes(k.DataDir)
+	do(t, os.RemoveAll(UsersDir(k.DataDir)))
+	expectHomeMissed(t, k)
+}
+
+func TestAStartMayMoveWritesFromAHiddenLog(t *testing.T) {
+	for name, onlySetUp := range map[string]bool{"app.log": true, ".000003.log": false} {
+		home := t.TempDir()
+		if do(t, os.WriteFile(home+"/"+name, []byte("17"), 0o600)); IsOnlySetUp(home) != onlySetUp {
+			t.Errorf("with %s, that the home is only set up is not %v", name, onlySetUp)
+		}
+	}
 }
 
 func TestAToolsFileIsKnownForOneAfterTheDataFolderWasEmptied(t *testing.T) {
@@ -135,7 +154,7 @@ func TestAToolsFileIsKnownForOneAfterTheDataFolderWasEmptied(t *testing.T) {
 	k := newKeeper(t)
 	do(t, os.WriteFile(openHome(t, k)+"/.toolrc", []byte("colour"), 0o600))
 	NoteSetUp(openHome(t, k), time.Now())
-	if empty(t, k.DataDir); mayHaveWrites(openHome(t, k)) {
+	if empty(t, k.DataDir); !IsOnlySetUp(openHome(t, k)) {
 		t.Error("it counts as a store's")
 	}
 }

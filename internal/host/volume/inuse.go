@@ -29,7 +29,7 @@ func HasKeptFiles(home string) bool {
 // that have not since failed. A home that cannot be read may have anything.
 func ShowsAStore(home string, setUp, failed time.Time) bool {
 	found, err := findKeptFile(home, func(path string, changed time.Time) bool {
-		if logName.MatchString(path[strings.LastIndex(path, "/")+1:]) {
+		if isLog(path) {
 			return changed.After(failed)
 		}
 		return !isHidden(path) || changed.After(setUp)
@@ -57,8 +57,19 @@ func NoteSetUp(home string, at time.Time) {
 	}
 }
 
-// mayHaveWrites reports whether a home has a file that a client's write may be in. A log may be a store's.
-func mayHaveWrites(home string) bool { return ShowsAStore(home, SetUpAt(home), time.Time{}) }
+// IsOnlySetUp reports whether the next start can move no client's write into a hidden file. A hidden log may be a store's, which does just that.
+func IsOnlySetUp(home string) bool {
+	setUp := SetUpAt(home)
+	found, err := findKeptFile(home, func(path string, changed time.Time) bool {
+		if isHidden(path) {
+			return changed.After(setUp)
+		}
+		return !isLog(path)
+	})
+	return !found && err == nil
+}
+
+func isLog(path string) bool { return logName.MatchString(path[strings.LastIndex(path, "/")+1:]) }
 
 // findKeptFile reports whether a home has a kept file that counts. The error says that some part of it could not be read.
 func findKeptFile(home string, counts func(path string, changed time.Time) bool) (found bool, unread error) {

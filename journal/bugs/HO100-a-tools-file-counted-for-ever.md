@@ -1,0 +1,13 @@
+# HO100. A tool's file kept a hung program alive after `--data` was emptied
+
+**Found by** a tester (a model) that tried to break the fixes for hosts.
+
+**How it showed.** A program without data hung, and was never replaced.
+
+**Cause.** The fix of HO89 kept its note of the home's set-up in `--data`.
+
+**Fix.** The note is beside the home. A hidden file from before the upgrade has no note. It may be a tool's, or a dump that the last program saved, so it counts.
+
+**Cost.** On an upgraded host such a program is waited for until its file states `drain`.
+
+**Test.** `TestAToolsFileIsKnownForOneAfterTheDataFolderWasEmptied` in internal/host/volume.

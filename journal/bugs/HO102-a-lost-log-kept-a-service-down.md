@@ -1,0 +1,13 @@
+# HO102. A lost log kept a service without data down
+
+**Found by** a tester (a model) that tried to break the fixes for hosts.
+
+**How it showed.** `--identity` and `--data` were both mounts, and the latter was emptied. The home had held a log, or a scratch file that was long gone.
+
+**Cause.** The fix of CO47 records a home for any file, and dropped a record only at a start.
+
+**Fix.** Only in part. A drain now drops the records of homes whose files have been deleted. Not recording hidden files that a start has made was tried, and lost writes (HO105). Nor can logs be left out: in one history `orders.log` is a log, and in the other it is all that a store has.
+
+**Cost.** Such a service waits for the `rm` that `status` names.
+
+**Test.** `TestAHomeIsNotMissedForAFileThatWasDeletedBeforeTheDrain` in internal/host/volume.
