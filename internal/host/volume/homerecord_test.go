@@ -132,7 +132,7 @@ func TestAHomeIsMissedForAHiddenFileThatAStartHasMade(t *testing.T) {
 	k := newKeeper(t)
 	mountDisks(t, k.IdentityDir, k.DataDir)
 	home := openHome(t, k)
-	do(t, os.WriteFile(home+"/.key", []byte("secret"), 0o600))
+	do(t, os.MkdirAll(home, 0o700), os.WriteFile(home+"/.key", []byte("secret"), 0o600))
 	NoteSetUp(home, time.Now())
 	do(t, RecordHomes(k.DataDir))
 	ForgetEmptiedHomes(k.DataDir)
