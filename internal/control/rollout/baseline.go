@@ -83,6 +83,26 @@ func lackedBaseline(svc *state.Service, stage int) *api.Rollout {
 	return nil
 }
 
+// maxBaselineAge is how long monitoring is trusted to keep its data.
+const maxBaselineAge = 24 * time.Hour
+
+// withdrawnWhenOld returns a stage's newest rollout that was withdrawn so late that there may be no data of the time before it, or nil.
+func withdrawnWhenOld(svc *state.Service, stage int) *api.Rollout {
+	if len(svc.Spec.Policy.Comparisons) == 0 {
+		return nil
+	}
+	for _, r := range slices.Backward(svc.Rollouts) {
+		switch {
+		case int(r.StageIndex) != stage || r.Ending.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED:
+		case r.Withdrawal == nil:
+			return nil
+		case leftHostsAt(svc, r)-fleet.Millis(r.Accepted.FleetMs) > maxBaselineAge:
+			return r
+		}
+	}
+	return nil
+}
+
 // timedOutInLastBake is how a rollout ends whose baseline has no data. The next must not have the same one.
 func timedOutInLastBake(r *api.Rollout) bool {
 	_, baking := state.BakedAt(r)
@@ -92,9 +112,16 @@ func timedOutInLastBake(r *api.Rollout) bool {
 // pauseForBaseline holds every commit and every retry back after such a rollout. On a busy branch there would otherwise never be
 // a fresh baseline: no bad build would be barred, and no sound one would pass in a lasting outage.
 func (t *term) pauseForBaseline(svc *state.Service, stage int) wait {
-	if r := lackedBaseline(svc, stage); r != nil {
+	for _, r := range []*api.Rollout{lackedBaseline(svc, stage), withdrawnWhenOld(svc, stage)} {
+		if r == nil {
+			continue
+		}
 		if ends := leftHostsAt(svc, r) + lookBack(svc.Spec.Policy); t.now() < ends {
-			return waitf("the stable build to run alone, so that the next can be compared with it (%s)", r.Ending.Reason).until(ends)
+			why := r.Ending.Reason
+			if r.Withdrawal != nil {
+				why = "rollout " + r.Id + " was rolled back"
+			}
+			return waitf("the stable build to run alone, so that the next can be compared with it (%s)", why).until(ends)
 		}
 	}
 	return wait{}

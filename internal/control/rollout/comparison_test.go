@@ -696,3 +696,26 @@ func TestABuildIsNotComparedWithTheTimeOfAWithdrawnOne(t *testing.T) {
 	r.untilWave(1)
 	wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_STALLED)
 }
+
+// The monitoring keeps its data for a day, and the commit that is rolled back has been live for two.
+func TestAFixIsNotComparedWithATimeOfWhichNoDataIsLeft(t *testing.T) {
+	r := newGaugeRig(t, byRatio, 20*time.Second, func(*rig, *host) bool { return false })
+	r.compare = func(q *rollout.Analysis) rollout.Finding {
+		if q.Old.AsOfUnixMs != 0 && fleet.Millis(r.Stamp().WallUnixMs-q.Old.AsOfUnixMs) > 24*time.Hour {
+			return rollout.Finding{}
+		}
+		return rollout.Finding{Result: rollout.Good}
+	}
+	r.land("bad")
+	r.untilShipped("bad")
+	r.runFor(time.Minute)
+	r.Time += 48 * time.Hour
+	r.runFor(time.Minute)
+	r.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: r.Svc().Latest().Id}}})
+	r.runUntil("the withdrawal", func() bool { return r.Svc().Stable().Commit == "c1" })
+	r.land("fix")
+	r.Must(thawOrder())
+	if r.runFor(7 * time.Minute); r.stageOf("fix") != "live" {
+		t.Errorf("the fix is waiting for %s", r.waitingFor())
+	}
+}
