@@ -155,7 +155,8 @@ fleetwave_ends_soon() {
 fleetwave_end() {
 	local job status=$?
 	for job in "${!fleetwave_jobs[@]}"; do
-		[[ $- == *e* && $fleetwave_kills_at_exit$fleetwave_kills_unseen == *true* ]] && builtin kill -0 "$job" 2>/dev/null && continue
+		[[ $- == *e* && $fleetwave_kills_at_exit$fleetwave_kills_unseen == *true* ]] && builtin kill -0 "$job" 2>/dev/null &&
+			: >|"$fleetwave_marks.$job.left" && continue
 		fleetwave_forget "$job"
 		[[ $- != *e* ]] || { fleetwave_ends_soon "$job" && fleetwave_wait "$job"; } || status=$?
 	done

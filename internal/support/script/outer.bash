@@ -15,6 +15,11 @@ for mark in "$marks".running.*; do
 	done
 	: >"$mark"
 done
+# A job that was left to a trap, and has ended with it, has been stopped by that.
+for mark in "$marks".*.left; do
+	job=${mark%.left}
+	[[ ! -e $job.job ]] || { command -p sleep 0.2 && kill -0 "${job##*.}" 2>/dev/null; } || : >"$job.job"
+done
 left=("$marks".*)
 for mark in "${left[@]}"; do
 	if [[ $status == 0 && -s $mark && ! ($mark == *.job && -e $marks.killed) ]]; then

@@ -92,7 +92,7 @@ type place struct {
 	asked bool
 	// handled means that it stands directly before a || which is part of no condition.
 	handled bool
-	// asserted means that what follows that || gives up, and noted that it sets a variable, perhaps to give up later.
+	// asserted means that what follows that || gives up, and noted that it may do so through a function or a variable.
 	asserted, noted bool
 	// failsOnYes and failsOnNo mean that the script gives up if the condition has that answer.
 	failsOnYes, failsOnNo bool
@@ -190,6 +190,7 @@ func (c *checker) line(stmt *syntax.Stmt, p place) {
 		and := binary(stmt, syntax.AndStmt)
 		c.statement(and.X, p.condition())
 		c.insert(start(and.Y), p.tries+"=0 && ")
+		c.statement(and.Y, place{leave: p.leave, lax: p.lax, asked: p.asked})
 		c.insert(end(stmt), "; "+p.tries+"=$?; (exit $"+p.tries+") && :")
 		return
 	}
@@ -221,7 +222,7 @@ func (c *checker) job(stmt *syntax.Stmt, p place) {
 // statement sees that a statement's status is a failure if anything in it has failed.
 func (c *checker) statement(stmt *syntax.Stmt, p place) {
 	if stmt.Negated {
-		failsOnYes := p.failsOnNo || p.asserted || !p.tested && !p.asked && !(p.last && p.leave == "return")
+		failsOnYes := p.failsOnNo || p.asserted || p.noted || !p.tested && !p.asked && !(p.last && p.leave == "return")
 		if !p.tested || p.handled {
 			p = p.question()
 		}
@@ -311,7 +312,7 @@ func (c *checker) command(stmt *syntax.Stmt, p place) {
 	case *syntax.IfClause:
 		for ; cmd != nil; cmd = cmd.Else {
 			question := p.question()
-			question.failsOnYes, question.failsOnNo = c.givesUp(cmd.Then...), cmd.Else != nil && len(cmd.Else.Cond) == 0 && c.givesUp(cmd.Else.Then...)
+			question.failsOnYes, question.failsOnNo = c.endsScript(cmd.Then), cmd.Else != nil && len(cmd.Else.Cond) == 0 && c.endsScript(cmd.Else.Then)
 			c.list(cmd.Cond, question)
 			c.list(cmd.Then, p)
 		}
@@ -340,8 +341,8 @@ func (c *checker) pair(cmd *syntax.BinaryCmd, p place) {
 	case cmd.Op == syntax.OrStmt || onlyTests(cmd.X):
 		left = p.condition()
 		if cmd.Op == syntax.OrStmt && !p.tested {
-			left.handled, left.asserted, left.asked = true, c.givesUp(cmd.Y), false
-			left.noted = isAssignment(lastOf(cmd.Y))
+			left.handled, left.asserted, left.asked = true, functions(nil).givesUp(cmd.Y), false
+			left.noted = isAssignment(lastOf(cmd.Y)) || !left.asserted && c.givesUp(cmd.Y)
 		} else if cmd.Op == syntax.AndStmt && c.givesUp(cmd.Y) && !calls(cmd.Y, "return") {
 			left.asked, left.failsOnYes = true, true
 		}

@@ -353,7 +353,7 @@ func TestATrapExcusesOnlyTheJobsThatItKills(t *testing.T) {
 		`stop`:                    "end",
 	} {
 		text := "stop() { kill $server $tests; }; sleep 5 >&- & server=$!; trap " + trap + " EXIT\n" +
-			"{ while [ -e /proc/$$ ]; do sleep 0.1; done; false; } & tests=$!\necho end"
+			"{ while [ -e /proc/$PPID ]; do sleep 0.1; done; false; } & tests=$!\necho end"
 		if got := run(t, text, Build); got != want {
 			t.Errorf("with the trap %s it gave %q, want %q", trap, got, want)
 		}
@@ -391,6 +391,23 @@ func TestAFailureDoesNotChooseTheBranchThatPassesACheck(t *testing.T) {
 		"for c in false true; do $c && continue; echo $c; done":            "false end",
 	} {
 		if got := run(t, "crash() { return 139; }; die() { exit 1; }\n"+text+"\necho end", Build); got != want {
+			t.Errorf("%q gave %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestStricterChecksSpareSoundScripts(t *testing.T) {
+	for text, want := range map[string]string{
+		"f() { if false | grep -q ok; then return; fi; echo no; }; f":                                    "no end",
+		`if [ -n "$(ls /dev/null | xargs grep -l a)" ]; then exit 1; fi`:                                 "end",
+		`if [ -n "$(find /dev/null -exec grep -l a {} +)" ]; then exit 1; fi`:                            "end",
+		`die() { exit 1; }; [ -z "$(ls /nowhere)" ] || die`:                                              "end",
+		`if [ "$(ls /nowhere | wc -l | xargs)" != 0 ]; then exit 1; fi`:                                  "end",
+		`if [ -z "$(cat /nowhere | sha256sum)" ]; then exit 1; fi`:                                       "end",
+		`sleep 60 >&- & db=$!; trap 'sh -c "kill $db"; while [ -e /proc/$db ]; do sleep 0.1; done' EXIT`: "end",
+		"for i in 1; do true && { false && true; break; }; done":                                         fails,
+	} {
+		if got := run(t, text+"\necho end", Build); got != want {
 			t.Errorf("%q gave %q, want %q", text, got, want)
 		}
 	}

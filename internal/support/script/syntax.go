@@ -4,6 +4,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
 )
@@ -228,6 +229,13 @@ func (f functions) givesUp(stmts ...*syntax.Stmt) bool {
 	return failsBy(last, "exit", "return", "false")
 }
 
+// endsScript reports whether a branch of an `if` ends the script with a failure. A bare `exit` there need not be one.
+func (f functions) endsScript(stmts []*syntax.Stmt) bool {
+	last := lastOf(stmts...)
+	call, _ := last.Cmd.(*syntax.CallExpr)
+	return f.givesUp(last) && !calls(last, "return") && !(calls(last, "exit") && len(call.Args) == 1)
+}
+
 // endsWell reports whether a statement is `exit 0`, or replaces the shell.
 func endsWell(stmt *syntax.Stmt) bool {
 	call, _ := stmt.Cmd.(*syntax.CallExpr)
@@ -336,17 +344,22 @@ func (s substitution) isProbe() bool {
 	return len(steps) == 1 && isProbe(steps[0])
 }
 
-var execOption = regexp.MustCompile(`^-exec(dir)?$`)
+var (
+	execOption  = regexp.MustCompile(`^-exec(dir)?$`)
+	grepCommand = regexp.MustCompile(`^([efz]?grep|rg)$`)
+)
 
 // isProbe reports whether a pipeline only filters what a command has looked up. One whose errors it discards counts as such.
 func isProbe(stmt *syntax.Stmt) bool {
 	first, rest := pipeline(stmt)[0], pipeline(stmt)[1:]
 	runsMore := func(member *syntax.Stmt) bool {
-		return !isGrep(member) && !calls(member, "wc", "head", "tail", "cut", "tr", "sort", "uniq", "sed", "awk", "jq", "cat")
+		call, _ := member.Cmd.(*syntax.CallExpr)
+		isOwn := call != nil && len(call.Args) > 0 && strings.Contains(call.Args[0].Lit(), "/")
+		return (isOwn || calls(member, "xargs") && len(call.Args) > 1) && !mentions(member, grepCommand)
 	}
 	discardsErrors := func(r *syntax.Redirect) bool { return r.N != nil && r.N.Value == "2" && r.Word.Lit() == "/dev/null" }
 	looksUp := calls(first, "command", "which", "type", "ls", "cat", "find", "stat", "readlink", "pgrep", "pidof", "printenv", "getent", "id", "git", "diff", "cmp", "expr", "pwd")
-	return !slices.ContainsFunc(rest, runsMore) && (slices.ContainsFunc(first.Redirs, discardsErrors) || looksUp && !mentions(first, execOption))
+	return !slices.ContainsFunc(rest, runsMore) && (slices.ContainsFunc(first.Redirs, discardsErrors) || looksUp && (!mentions(first, execOption) || mentions(first, grepCommand)))
 }
 
 // listsJobs reports whether a statement begins with `jobs`, which would find none in a further subshell.
