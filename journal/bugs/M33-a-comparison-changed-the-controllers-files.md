@@ -6,11 +6,7 @@
 
 **Cause.** Landlock has no right for modes, and before Linux 6.2 none for truncating.
 
-**Fix.** A seccomp filter answers the calls that do those by path. `chmod` succeeds and does nothing: a refusal would make some sound tools exit with 1, which bars a build.
+**A fix that was undone.** A seccomp filter answered the calls that do those by path. `chmod` succeeds and does nothing: a refusal would make some sound tools exit with 1, which bars a build.
 The library that was read, go-seccomp-bpf, cannot give that answer, and lets 32-bit calls through. A user namespace would hide more, but some distributions forbid it.
 
-**Cost.** `chmod +x` does nothing, and 32-bit programs do not run.
-
-**Test.** `TestACommandChangesNothingOfAFileThatItCannotOpen` in internal/support/sandbox.
-
-**What is left.** Where Landlock is too old to stop them, signals to the controller and its user's Unix sockets. A filter sees neither whose a thread is, nor a socket's path. Only an admin can set such a command. See `knownbugs/M33`.
+A tester (a model) then wrote a sound command with `chmod +x`, which gets sound builds rolled back under that filter (HO104). That is worse than the hole, since only an admin can set such a command, and a filter cannot tell one path from another. See `knownbugs/M33`.

@@ -103,9 +103,6 @@ func (c Command) start(network *os.File) (pid int, err error) {
 		if err := c.Files.enforce(); err != nil {
 			return 0, fmt.Errorf("restricting the command with Landlock: %w", err)
 		}
-		if err := guardUnopenedFiles(); err != nil {
-			return 0, fmt.Errorf("restricting the command with seccomp: %w", err)
-		}
 	}
 	pid, err = syscall.ForkExec(path, c.Args, &syscall.ProcAttr{
 		Dir: c.Dir, Env: c.Env, Files: []uintptr{0, 1, 2}, Sys: &syscall.SysProcAttr{Setsid: true, Credential: c.User},

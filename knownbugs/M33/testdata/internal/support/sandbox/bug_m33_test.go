@@ -1,22 +1,26 @@
 package sandbox
 
 import (
-	"net"
+	"os"
 	"testing"
 )
 
-func TestBugM33ACommandReachesAHiddenSocket(t *testing.T) {
-	hidden := t.TempDir()
-	listener, err := net.Listen("unix", hidden+"/s")
-	if err != nil {
+func TestBugM33ACommandChangesTheModeOfAHiddenFile(t *testing.T) {
+	if err := CheckLandlock(); err != nil {
 		t.Skip(err)
 	}
-	defer listener.Close()
-	command := Command{
-		Args: []string{"/usr/bin/python3", "-c", "import socket, sys; socket.socket(socket.AF_UNIX).connect(sys.argv[1])", hidden + "/s"},
-		Dir:  "/", Files: &Files{Read: []string{"/"}, Hidden: []string{hidden}},
+	keys, own := t.TempDir(), t.TempDir()
+	if err := os.WriteFile(keys+"/key", []byte("secret"), 0o600); err != nil {
+		t.Fatal(err)
 	}
-	if command.Run(t.Context(), nil, nil, nil) == nil {
-		t.Error("it has connected")
+	command := Command{
+		Args: []string{"sh", "-c", `chmod 666 "$0/key"; cp -p /bin/true copy && ./copy`, keys},
+		Dir:  own, Files: &Files{Read: []string{"/"}, Write: []string{own}, Hidden: []string{keys}},
+	}
+	if err := command.Run(t.Context(), nil, nil, nil); err != nil {
+		t.Errorf("it cannot copy a program into its own folder: %v", err)
+	}
+	if info, err := os.Stat(keys + "/key"); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("the key has the mode %v: %v", info.Mode(), err)
 	}
 }
