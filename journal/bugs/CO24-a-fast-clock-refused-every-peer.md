@@ -13,3 +13,7 @@ To check no dates at all was simpler, but would have let a key that lapsed years
 **Cost.** A node that has been unable to renew for months accepts certificates that lapsed in that time. Revocations hold as before.
 
 **Test.** `TestAHostWithAFastClockAcceptsItsRelay`.
+
+**Controllers.** One whose clock was over nine months fast refused its peers, relays and stores, so a majority with such clocks elected nobody. It now ignores the dates of any server whose key its member list names.
+That gives a thief nothing, since such a key can renew a lapsed certificate anyway. To bound the clock by the controller's own certificate would not work, because it issues that by the same clock.
+It still judges operators by its clock. The test is `TestAControllerWithAFastClockAcceptsTheServersOfItsMemberList`, in virtual time. This form was not played on real processes.

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -170,8 +171,11 @@ func (id *Identity) StillGood(cert *x509.Certificate) error {
 	if err := id.CheckSession(cert); err != nil {
 		return err
 	}
-	if err := inDate(cert, id.today()); err != nil || id.roots.Load().issuerOf(cert) >= int(id.oldestTrusted()) {
+	if err := inDate(cert, id.today()); err != nil && !id.worksWith(holder) {
 		return err
+	}
+	if id.roots.Load().issuerOf(cert) >= int(id.oldestTrusted()) {
+		return nil
 	}
 	return fmt.Errorf("the certificate of %s was %w: a node renews it by itself, and an operator with `fleetwave keys`",
 		cert.Subject.CommonName, ErrRetired)
@@ -180,9 +184,17 @@ func (id *Identity) StillGood(cert *x509.Certificate) error {
 // ErrOutOfDate means that today is outside a certificate's dates. Its key may still be good.
 var ErrOutOfDate = errors.New("out of date")
 
+// worksWith reports whether this node is a controller, and its member list names the peer's key as a server's. Such a peer's dates are
+// ignored, so that a wrong clock stops no rollback. They protect nothing, since a key on record can renew a lapsed certificate.
+func (id *Identity) worksWith(peer *api.Node) bool {
+	return id.Node().Role == api.Role_ROLE_CONTROLLER && slices.ContainsFunc(id.MemberList().GetServers(), func(server *api.Node) bool {
+		return server.Name == peer.Name && server.Role == peer.Role && slices.Equal(server.PublicKey, peer.PublicKey)
+	})
+}
+
 // today returns the date by which to judge a peer's certificate. A node whose clock is right has renewed its own in time, so the
 // nodes that bring a rollback to hosts believe their clocks only that far. Otherwise a wrong one would make them refuse every peer.
-// Controllers, which take the orders, go by their clocks alone.
+// Controllers, which take the orders, judge operators and hosts by their clocks alone.
 func (id *Identity) today() time.Time {
 	now, own := clock.Wall(), id.Certificate().Leaf
 	switch role, due := id.Node().Role, own.NotAfter.Add(-RenewBefore); {

@@ -32,3 +32,21 @@ func TestAHostWithAFastClockAcceptsItsRelay(t *testing.T) {
 		}
 	})
 }
+
+func TestAControllerWithAFastClockAcceptsTheServersOfItsMemberList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := NewAuthority()
+		enrol := func(role api.Role, servers ...*api.Node) *Identity {
+			return must(a.NewIdentity(&api.Node{Name: "n", Role: role}, a.Sign(&api.MemberList{Servers: servers})))
+		}
+		relay, namesake := enrol(api.Role_ROLE_RELAY), enrol(api.Role_ROLE_RELAY)
+		controller := enrol(api.Role_ROLE_CONTROLLER, relay.Node())
+		time.Sleep(2 * CertificateLife)
+		if _, err := controller.Verify(relay.Certificate().Leaf); err != nil {
+			t.Error(err)
+		}
+		if _, err := controller.Verify(namesake.Certificate().Leaf); !errors.Is(err, ErrOutOfDate) {
+			t.Errorf("a key that is not listed: %v", err)
+		}
+	})
+}
