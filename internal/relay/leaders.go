@@ -65,6 +65,7 @@ func (l *leaderConn) keepReceiving(ctx context.Context) error {
 			} else {
 				r.board.Put(m.Statuses)
 			}
+			r.board.SetMissing(m.StatusesMissing)
 			r.board.Heard()
 		})
 		if err != nil {

@@ -75,7 +75,8 @@ func newStatuses() *statuses {
 
 func (all *statuses) update(current *state.State, driver *leaderdriver.Term) {
 	all.board.Put(all.refresh(current, driver.Leader))
-	if all.complete(current) {
+	complete := all.complete(current)
+	if driver.SetStatusesMissing(!complete); complete {
 		all.board.Heard()
 	}
 	for _, s := range all.byService {

@@ -33,6 +33,8 @@ type broadcast struct {
 	absent     item[[]byte]
 	catalogue  item[*api.Catalogue]
 
+	// statusesMissing is sent with every message.
+	statusesMissing bool
 	// dismissedBy has, by service, the goal of which its dismissal was made.
 	dismissedBy map[string]*api.Goal
 	// deletions has the published goals of deleted services, which are signed again when oldestTrusted, a generation of keys, changes.
@@ -184,3 +186,6 @@ func (t *Term) PublishStatus(status *api.ServiceStatus) {
 		l.wakeIfBehind()
 	}
 }
+
+// SetStatusesMissing says whether some service has had no status in this term. Relays then count an earlier leader's as old.
+func (t *Term) SetStatusesMissing(missing bool) { t.broadcast.statusesMissing = missing }

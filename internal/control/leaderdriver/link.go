@@ -105,7 +105,7 @@ func (l *Link) Next() *api.FromLeader {
 	if l.isRelay() {
 		m.Goals = l.goals.next(&b.goals, b.version)
 		m.Dismissals = l.dismissals.next(&b.dismissals, b.version)
-		m.Statuses = l.statuses.next(&b.statuses, b.version)
+		m.Statuses, m.StatusesMissing = l.statuses.next(&b.statuses, b.version), b.statusesMissing
 		m.Directory = l.nextHosts()
 		if b.absent.version > l.version {
 			m.AbsentHosts = b.absent.value

@@ -43,6 +43,8 @@ type Board struct {
 	changed  wait.Signal   // fired when any service changes
 	// newLeader means that ahead is from an earlier leader, and that the next status replaces it.
 	newLeader bool
+	// missing is what SetMissing was last told.
+	missing bool
 }
 
 type entry struct {
@@ -64,6 +66,13 @@ func (b *Board) Heard() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.heardAt = clock.Boot()
+}
+
+// SetMissing records whether the leader has a service of which it may show no status yet.
+func (b *Board) SetMissing(missing bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.missing = missing
 }
 
 // Put records the statuses that have changed, and removes those marked deleted. They must not be modified afterwards.
@@ -174,7 +183,7 @@ func (b *Board) read(req *api.StatusRequest) (*api.StatusResponse, <-chan struct
 			resp.AgeMs = max(resp.AgeMs, (now - *e.withheldAt).Milliseconds())
 		}
 		// A restore may have forgotten the service, and that must not make all the others look old for ever.
-		if e.inheritedAt != nil && len(names) == 1 {
+		if e.inheritedAt != nil && (b.missing || req.Service != "") {
 			resp.AgeMs = max(resp.AgeMs, (now - *e.inheritedAt).Milliseconds())
 		}
 		if req.WithRacks {

@@ -17,3 +17,23 @@ func TestTheFleetsTimeIsTheNewLeadersEvenIfItsFirstMessageHasNoStatus(t *testing
 		t.Errorf("the answer is %v, %v", got, err)
 	}
 }
+
+func TestAWithheldStatusStaysOldUnderANewLeader(t *testing.T) {
+	const hourMs = 3600_000
+	b := New()
+	looksOld := func() bool {
+		b.Heard()
+		got, _ := b.GetStatus(t.Context(), &api.StatusRequest{})
+		return got.GetAgeMs() >= hourMs
+	}
+	if b.Put([]*api.ServiceStatus{{Service: "app", WithheldMs: hourMs}, {Service: "other"}}); !looksOld() {
+		t.Error("a withheld status looks fresh")
+	}
+	b.Reset([]*api.ServiceStatus{{Service: "other"}})
+	if b.SetMissing(true); !looksOld() {
+		t.Error("it looks fresh under a leader that has not shown it")
+	}
+	if b.Put([]*api.ServiceStatus{{Service: "app"}}); looksOld() {
+		t.Error("a new status looks old")
+	}
+}
