@@ -210,3 +210,16 @@ func TestARestoreThatIsCutShortSaysThatItMayTakeEffect(t *testing.T) {
 		}
 	})
 }
+
+func TestTheVotersDoNotChangeWhileTheLogCannotBecomeDurable(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, standard, func(t *testing.T, w *world) {
+		a, _, c, _, _ := w.cast()
+		w.powerCut(c, w.stores[0])
+		if err := w.mustTerm().RemoveVoter(w.within(ample), c.name); err == nil || len(a.node.Status().Voters) != 3 {
+			t.Fatalf("the removal gave %v:%s", err, w.statuses())
+		}
+		w.start(w.stores[0])
+		w.remove(c)
+	})
+}

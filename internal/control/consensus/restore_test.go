@@ -4,6 +4,11 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/transport/guardcall"
 )
 
 func TestARestoreIsRefusedWhileTheOthersMayBeRunningTheFleet(t *testing.T) {
@@ -46,5 +51,37 @@ func TestEmptyControllersFollowARestoreWhileAStoreIsAway(t *testing.T) {
 		if f := w.fateOf("W"); f != kept {
 			t.Errorf("the word was %s:%s", f, w.statuses())
 		}
+	})
+}
+
+// timeless answers as a store of version 0.3.0 does.
+type timeless struct{ guardcall.Conn }
+
+func (c timeless) Send(m proto.Message) error {
+	if said := m.(*api.GuardReply).Testimony; said != nil {
+		said.Now, said.MarksReceived = nil, 0
+	}
+	return c.Conn.Send(m)
+}
+
+func TestAStoreThatCountsNoMarksStopsARestore(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, standard, func(t *testing.T, w *world) {
+		a, b, alone, _, _ := w.cast()
+		store := w.stores[0]
+		w.kill(store)
+		old := store.boot()
+		serve := old.serve
+		old.serve = func(c guardcall.Conn, protocol string) { serve(timeless{c}, protocol) }
+		w.mu.Lock()
+		store.life = old
+		w.mu.Unlock()
+		w.split(alone)
+		time.Sleep(ample)
+		if _, err := alone.node.Restore(nil, 0); err == nil || !strings.Contains(err.Error(), "too old") {
+			t.Fatalf("the restore gave %v", err)
+		}
+		w.powerCut(a, b)
+		must(alone.node.Restore(nil, 0, store.name))
 	})
 }
