@@ -66,6 +66,6 @@ waiting for a leader after 4 s, in the middle of the other's election, and fence
 ## Later
 
 Two of these answers were too quick. Two stores together can tell the time that one stolen store cannot be trusted with, which leaves of [F9](bugs/F9-wrong-clock-at-a-restart.md#the-stores-keep-time-too) only a restart of the stores as well.
-And X120's limit moved from 1.2 s to 10 s with no slower failover, since a late answer can be measured and a dead peer gives none. X20's limit could perhaps follow the measured writes in the same way. That has not been tried.
+And X120's limit moved from 1.2 s to 10 s with no slower failover, since a late answer can be measured and a dead peer gives none. X20's limit now follows the measured writes in the same way, up to 20 s.
 
 P1's limit that a bare majority shows no ending of a rollout whose acceptance is not durable has no fix. In one history the disks stay whole, and the ending is due. In the other one is lost just afterwards, with the acceptance, and no later leader can repeat the ending. Such a rollout was never confirmed to anybody.

@@ -11,3 +11,6 @@
 **Cost.** Such a restore needs `--stores-down` while the stores are off.
 
 **Test.** `restore-by-an-unknown-admin.txtar`.
+
+**Stores of 0.3.0.** One that cannot count marks now stops the restore too, until it is upgraded or named with `--stores-down`. A mark that has risen between the two questions stops it in any case.
+The test is `TestAStoreThatCountsNoMarksStopsARestore`.

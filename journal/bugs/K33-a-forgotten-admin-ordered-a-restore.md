@@ -11,3 +11,6 @@
 **Cost.** While no relay or store is up, a newer admin must use the controller's folder as `--identity`.
 
 **Test.** `restore-by-an-unknown-admin.txtar`.
+
+**Why the rest has no fix.** In one history the admin was revoked after the folder was copied. In the other nobody was, and everything else has burnt. The controller has the same folder and backup in both, and reaches nobody.
+It must restore in the second. `knownbugs/run K33` shows the same for [OP8](OP8-a-removed-controller-restored-a-backup.md).

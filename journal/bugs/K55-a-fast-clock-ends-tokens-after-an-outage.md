@@ -6,9 +6,10 @@
 
 **Cause.** Only the wall clock says how long the controllers were down.
 
-**Fix.** None. In one history every machine was off for a month, and the token must not work. In the other they were off for a minute, and the clock is a month fast. The leader sees the same in both, and takes the side on which no stolen token comes back.
-Stores that stay up could narrow this, as they do for [F9](F9-wrong-clock-at-a-restart.md). That has not been built.
+**Fix.** None in full. In one history every machine was off for a month, and the token must not work. In the other they were off for a minute, and the clock is a month fast. The leader sees the same in both, and takes the side on which no stolen token comes back.
+That holds only if the stores have restarted too. Two that stay up now bound the outage, as they do for [F9](F9-wrong-clock-at-a-restart.md), and tokens age by the higher bound. No wall clock is asked then,
+so an outage of under a day no longer gives a token its time back either. A stolen store can end tokens after such an outage, and cannot prolong one.
 
 **Cost.** An admin must make new tokens.
 
-**Test.** `knownbugs/run K55`, which is expected to fail.
+**Test.** `TestTwoStoresThatStayUpSayHowLongEveryControllerWasDown` and `TestTokensAgeByTheStoresTimeWhateverTheWallClockSays`. What is left has `knownbugs/run K55`, which is expected to fail.

@@ -19,3 +19,11 @@ The test is `TestOldDisksAndAbsentControllersThatAreAMajorityAreWaitedFor`.
 
 **What is left.** Every controller answers, every one that had a decision has an old disk, and no store that has its mark is up. That is the same, to all who are up, as a plain power cut after which the controllers return first.
 To wait for every store then would let one dead store stop a fleet whose controllers are all whole. `knownbugs/run M44` shows it.
+
+**Tried and dropped: waiting for one store.** If most controllers had restarted, they waited for one mark although all answered. That prevents this loss. But three fault tests require a leader in just that position
+(`TestARecordDoesNotVouchForAnOldDisk`, and the two above that end with the absent controller's return), since P1 promises one to a majority that reaches nothing else.
+
+**The loss is no longer silent.** A leader used to overwrite the very mark that proved it. It now reads each store's mark first. Within an era no committed entry is lost, so a mark of its own era that its log lacks is proof, and a store cannot forge one.
+The term ends, and the next begins as after a restore. Controllers that start with no store to ask also mind a relay's newer goal, as a single one did.
+A mark that the log has compacted away may not be recognised. The first mark of each term takes one more round trip, and a stolen relay can force one `keep` after such a start.
+The test is `TestAStoreThatReturnsShowsThatMostDisksWereOld`, in virtual time.

@@ -11,3 +11,5 @@
 **Cost.** The backup is decoded once more.
 
 **Test.** `TestARemovedControllerRestoresNoBackup`.
+
+**Why the rest has no fix.** It is that of [K33](K33-a-forgotten-admin-ordered-a-restore.md): neither the folder nor the backup knows of a later removal.

@@ -20,3 +20,8 @@ A deadline of ten minutes or more has the full minute.
 ## Tests
 
 `knownbugs/run X121`, in virtual time. Each entry takes 3 s to commit and 3 s more to become durable, and the ending of a rollout with 20 s is shown after 33 s.
+
+## The two histories
+
+Both are the same up to the moment of giving up. In one the log stays quick, and a success a moment earlier is in time. In the other each entry then takes longer than the margin. No earlier moment suits both.
+To give up sooner on a log that is already slow would narrow the bug, but would roll back sound rollouts after one slow entry. It was not built.

@@ -49,3 +49,13 @@ Somebody else read the change to that test: it only adds a check.
 All of it. The model had no operator, and with an `overrule` the fix lost confirmed decisions where version 0.1.0 waits: first [X-overrule](X-overrule-took-an-excused-store-back.md), which was mended,
 and then [X11](X11-an-overrule-loses-an-excuse.md), for which no mend was found. An operator can end a wait, but cannot bring a decision back, and P10 ranks the two that way. So no store is excused any more.
 To retire a store that is gone for good has the same effect, and is safe.
+
+## The two histories
+
+A has stayed up, B has rebooted, store 0 answers, and C and store 1 are silent.
+
+1. C and store 1 have been down all along.
+2. While B seemed to be rebooting, it was cut off from A and store 0. With C and store 1 it confirmed a decision, and then its disk went back.
+
+A, B and store 0 see the same in both. So either they wait in the first, or the decision is not confirmed in the second, which is F4. To ask only a majority of the stores, and to mark a majority, is the same trade.
+A note that B leaves with A as it shuts down would not help: a snapshot of a stopped machine is just the disk that the note describes.

@@ -68,3 +68,25 @@ Frozen processes were only read: the call to a frozen voter fails after 3 s and 
 
 The test with a slow voter fails if the measurement, the longer timeout or the voter's longer wait is taken out, and passed 400 runs with them.
 The reproduction has kept its limit of 45 minutes. Its old form, with writes of 5 s, now passed 40 runs of 40, so it had to change. Both new cases failed 10 runs of 10, and pass with writes of 4 ms.
+
+## The limits follow the disk
+
+Four limits stood in the way, one behind the other.
+
+- A write still counts as failed after 5 s, so a leader with a hung disk makes way as soon as before. But if it then completes, later ones have twice as long, up to 20 s, until one is quick.
+- A fence is answered after a write, and had 2 s. That doubles each time that it runs out, up to 40 s.
+- An empty controller gave up waiting for a leader after 4 s, and fenced the election that it was waiting for. It now leaves time for two elections on the slowest disk that it has seen.
+- With those three, one slow controller of two still had no leader after 30 minutes in 4 runs of 10. By reading Raft, its timer runs while it writes its own vote, which the measured time left out. With that added, all 100 runs below had a leader.
+
+These are medians of five runs in virtual time, from the leader's death to a durable entry.
+
+| Each write takes | One is slow | Both | Both, and one is empty | The other is empty and quick | Both reboot, and a store is slow too |
+|---|---|---|---|---|---|
+| 2 s | 50 s | 81 s | 90 s | 44 s | 94 s |
+| 4.5 s | 1.9 min | 3.1 min | 3.7 min | 1.8 min | 3.4 min |
+| 8 s | 3.3 min | 7.7 min | 7.0 min | 3.1 min | 11 min |
+| 18 s | 14 min | 21 min | 16 min | 6.1 min | 26 min |
+
+At 18 s the election takes half of the 45 minutes, so a higher limit would gain little. It was not played on real processes.
+The cost: after a vote that took minutes and six terms without a leader, an election is repeated after up to 280 s, and not 70 s. A disk that has just been slow is taken for hung after up to 20 s.
+The test is `TestAMajorityWithVerySlowDisksElectsALeader`, which has the two cases of the former reproduction. `knownbugs/run X20` now has writes of a minute.
