@@ -13,4 +13,4 @@
 **Test.** `TestANewLeaderWithoutStoresBringsAHostToTheGoal`.
 
 **The rest.** The read waited whenever the service had a change that was not durable, such as a pause just after the loss. But an order shows nothing until it is durable itself, so the leader now finds its rollout without that wait.
-The command reads first too. If the leader says that it withholds the answer, `abort` sends the name as it was typed. That costs two more fields, and the 10 s of the failed read. The test is `bare-majority-aborts.txtar`.
+The command reads first too. If the leader says that it withholds the answer, `abort` sends the name as it was typed. That costs a field, a header, and the 10 s of the failed read. The test is `bare-majority-aborts.txtar`.
