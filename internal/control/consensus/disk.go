@@ -300,16 +300,22 @@ func (d *disk) last() position {
 
 // configuration returns the newest that the disk holds. It may read the whole log.
 func (d *disk) configuration() *raft.Configuration {
+	c, _ := d.lastConfiguration()
+	return c
+}
+
+// lastConfiguration is configuration, with the index of its entry.
+func (d *disk) lastConfiguration() (*raft.Configuration, uint64) {
 	var entry raft.Log
 	for _, index := d.span(); index > d.snapshot().index && d.read(index, &entry) == nil; index-- {
 		if entry.Type == raft.LogConfiguration {
-			return new(raft.DecodeConfiguration(entry.Data))
+			return new(raft.DecodeConfiguration(entry.Data)), index
 		}
 	}
 	if metas, _ := d.List(); len(metas) > 0 {
-		return &metas[0].Configuration
+		return &metas[0].Configuration, metas[0].ConfigurationIndex
 	}
-	return new(raft.Configuration)
+	return new(raft.Configuration), 0
 }
 
 // clear deletes the log and the snapshot, and keeps the term. A crash halfway leaves what looks like an old disk, which

@@ -95,7 +95,7 @@ func (t *Term) RemoveVoter(ctx context.Context, name string) error {
 		// neither stand for election nor vote for a shorter log.
 		return cmp.Or(t.StepDown(ctx), t.await(ctx, func() bool { return false }))
 	}
-	if err := t.MakeDurable(ctx, barrier.index); err != nil {
+	if err := t.awaitLastChange(ctx); err != nil {
 		return err
 	}
 	go t.r.raft.RemoveServer(raft.ServerID(name), 0, 0)
@@ -103,6 +103,16 @@ func (t *Term) RemoveVoter(ctx context.Context, name string) error {
 		return err
 	}
 	return t.makeAllDurable(ctx)
+}
+
+// awaitLastChange returns once this leader knows the present configuration to be durable.
+func (t *Term) awaitLastChange(ctx context.Context) error {
+	_, index := t.r.disk.lastConfiguration()
+	if err := t.await(ctx, func() bool { return t.Durable() >= index || t.notDurable() != "" }); err != nil || t.Durable() >= index {
+		return err
+	}
+	return fmt.Errorf("%w: a lost disk could still undo the last change of controllers: "+
+		"start a store or one more controller, or else use `fleetwave overrule`", ErrNotProposed)
 }
 
 // makeAllDurable returns once every entry now in the log is durable.

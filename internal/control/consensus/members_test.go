@@ -211,15 +211,28 @@ func TestARestoreThatIsCutShortSaysThatItMayTakeEffect(t *testing.T) {
 	})
 }
 
-func TestTheVotersDoNotChangeWhileTheLogCannotBecomeDurable(t *testing.T) {
+func TestTheVotersChangeOnlyOnceTheirLastChangeIsDurable(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 1, standard, func(t *testing.T, w *world) {
-		a, _, c, _, _ := w.cast()
+		_, _, c, _, _ := w.cast()
+		fourth := w.enrol("n1", api.Role_ROLE_CONTROLLER)
+		w.controllers = append(w.controllers, fourth)
+		w.start(fourth)
 		w.powerCut(c, w.stores[0])
-		if err := w.mustTerm().RemoveVoter(w.within(ample), c.name); err == nil || len(a.node.Status().Voters) != 3 {
-			t.Fatalf("the removal gave %v:%s", err, w.statuses())
+		term := w.mustTerm()
+		added, removed := term.AddVoter(w.within(ample), fourth.name), term.RemoveVoter(w.within(ample), c.name)
+		if voters, _ := term.r.members(); added == nil || removed == nil || !slices.Contains(voters, c.name) {
+			t.Fatalf("the changes gave %v and %v:%s", added, removed, w.statuses())
 		}
-		w.start(w.stores[0])
+	})
+}
+
+func TestABareMajorityWithoutStoresCanRemoveTheDeadController(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, standard, func(t *testing.T, w *world) {
+		_, _, c, _, _ := w.cast()
+		w.powerCut(c, w.stores[0])
 		w.remove(c)
+		w.mustMakeDurable("W")
 	})
 }
