@@ -1511,6 +1511,8 @@ type FromLeader struct {
 	Grants     []*GrantReply    `protobuf:"bytes,6,rep,name=grants,proto3" json:"grants,omitempty"`
 	Challenges []*Challenge     `protobuf:"bytes,7,rep,name=challenges,proto3" json:"challenges,omitempty"`
 	Statuses   []*ServiceStatus `protobuf:"bytes,8,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	// There is a service of which this leader may show no status yet.
+	StatusesMissing bool `protobuf:"varint,5900,opt,name=statuses_missing,json=statusesMissing,proto3" json:"statuses_missing,omitempty"`
 	// To stores only.
 	Catalogue     *Catalogue `protobuf:"bytes,9,opt,name=catalogue,proto3" json:"catalogue,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1608,6 +1610,13 @@ func (x *FromLeader) GetStatuses() []*ServiceStatus {
 		return x.Statuses
 	}
 	return nil
+}
+
+func (x *FromLeader) GetStatusesMissing() bool {
+	if x != nil {
+		return x.StatusesMissing
+	}
+	return false
 }
 
 func (x *FromLeader) GetCatalogue() *Catalogue {
@@ -2569,7 +2578,7 @@ const file_link_proto_rawDesc = "" +
 	"\vmember_list\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\n" +
 	"memberList\x12\x1a\n" +
 	"\bmoved_to\x18\xce\x04 \x01(\tR\amovedTo\x12\x1c\n" +
-	"\tby_detour\x18\xcf\x04 \x01(\bR\bbyDetour\"\x80\x04\n" +
+	"\tby_detour\x18\xcf\x04 \x01(\bR\bbyDetour\"\xac\x04\n" +
 	"\n" +
 	"FromLeader\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x125\n" +
@@ -2585,7 +2594,8 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"challenges\x18\a \x03(\v2\x17.fleetwave.v1.ChallengeR\n" +
 	"challenges\x127\n" +
-	"\bstatuses\x18\b \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bstatuses\x125\n" +
+	"\bstatuses\x18\b \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bstatuses\x12*\n" +
+	"\x10statuses_missing\x18\x8c. \x01(\bR\x0fstatusesMissing\x125\n" +
 	"\tcatalogue\x18\t \x01(\v2\x17.fleetwave.v1.CatalogueR\tcatalogueB\x0f\n" +
 	"\r_absent_hosts\"\xb3\x01\n" +
 	"\aSummary\x12(\n" +
