@@ -10,17 +10,12 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | K11 | A command that breaks with an exit status from 2 to 125 counts as having no data. |
 | K17 | A command, or a rule whose name shows no range, may look back for over 15 minutes. |
 | K18 | A binary client that names waves must state its bake. |
-| CO24 | Controllers still trust their own clocks. |
-| K33 | Keys that an old identity folder lists can still order a restore. |
-| X120 | With round trips of over 10 s there is no leader. The fix was tested only in virtual time. |
-| CO102 | Stores of 0.3.0 do not stop such a restore. |
+| CO24 | Controllers still judge operators' certificates by their own clocks. |
 | TR11 | `where` does not know a merge's commits beyond 5,000. |
 | TR68 | It remains for a change only of numbers that is squashed into another. |
 | BY26 | Read back from a bucket, chunks that differ from their base's take their full room. |
 | CN126 | If the only store with the newer log does not answer, the older is printed. |
 | CN129 | A producer that fails by itself looks finished. |
-| CO12 | A bare majority still waits if the service changed within 0.5 s of the loss. |
-| OP8 | A controller that was removed after the backup can still restore it. |
 | BY5 | For a minute, the API takes a rollout of a build that its caller has registered and no store has. With the command of 0.3.0, BY1, BY2 and BY4 remain. |
 | CN102 | A `rollback` during an upload withdraws the sound release, which is the one that `status` shows. |
 | CO70 | A release still passes its gate if its bad setting or secret was replaced together with the build. |

@@ -4,4 +4,3 @@ A second reader (a model) read 4f4378ec to 9a75fb93, and ran nothing. The other 
 
 | Where | What may go wrong |
 |---|---|
-| relay | It keeps its route through a follower after the network has healed. |
