@@ -214,10 +214,12 @@ func TestARestoreThatIsCutShortSaysThatItMayTakeEffect(t *testing.T) {
 func TestTheVotersChangeOnlyOnceTheirLastChangeIsDurable(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 1, standard, func(t *testing.T, w *world) {
-		_, _, c, _, _ := w.cast()
 		fourth := w.enrol("n1", api.Role_ROLE_CONTROLLER)
 		w.controllers = append(w.controllers, fourth)
 		w.start(fourth)
+		w.mustTerm().r.raft.AddNonvoter("n1", "n1", 0, 0) // Its first start may force an election.
+		time.Sleep(ample)
+		_, c, _, _, _ := w.cast()
 		w.powerCut(c, w.stores[0])
 		term := w.mustTerm()
 		added, removed := term.AddVoter(w.within(ample), fourth.name), term.RemoveVoter(w.within(ample), c.name)
