@@ -37,7 +37,16 @@ An ordinary pass does not make up for a long run's failure, and is not the "had 
 
 ## Figures
 
-Simulated, the slowest sound commit of `slow-builds` takes 1,441 s with seed 6301.
+Simulated, in seconds from merge to healthy, with `fleetwave-lab sim FILE --seed N`. In each run every bad commit was held, and no other.
+
+| Scenario | Seeds | The slowest sound commit |
+|---|---|--:|
+| `slow-builds` | 6301 to 6303 | 1,441, 1,559, 1,506 |
+| `corvane-day`, with `--delta-pieces 16` | 6301 to 6303 | 1,565, 1,679, 1,611 |
+| The first 300 commits of `corvane-bad-day`, with 2 MB and 20 hosts | 1 | 788, and a p99 of 245, both as before |
+
+For `corvane-day` and the options above, the leader took an idle step every 100 ms and not 20, to save time. Its first two runs were stopped after every sound commit had shipped, before the lab's checks.
+The runs of `slow-builds` came before one last mend. That mend came from seed 1 of `corvane-day`, which gave 1,884 s: a commit that had been a suspect for a few seconds lost its probe's lead, which cost a second build.
 
 ## What it costs
 
