@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
 )
 
 // newBusyWorld returns a fleet whose last build took five minutes, and in which the commits c1 to c70 are waiting.
@@ -52,4 +53,34 @@ func TestNoProbeOvertakesACommitUnderInOrder(t *testing.T) {
 		}
 	}
 	w.untilShipped("c70")
+}
+
+func TestAProbeWithARevertedCommitDoesNotRun(t *testing.T) {
+	w := newWorldOf(t, 12)
+	w.buildTookMs = 300_000
+	w.merge("harmful")
+	w.untilShipped("harmful")
+	w.push(&api.Commit{Id: "revert-harmful", Reverts: []string{"harmful"}})
+	w.untilShipped("revert-harmful")
+	w.merge("next")
+	next := w.Svc().CommitByID("next")
+	next.Probe, next.ProbeBaseSeq = &api.BuildResult{Build: statetest.BuildID("probe"), Ended: w.Stamp()}, w.Svc().CommitByID("harmful").Seq
+	w.Publish("probe")
+	w.watch = func() {
+		if slices.ContainsFunc(w.Svc().CurrentCanaryRuns(), (*api.CanaryRun).GetProbe) {
+			t.Fatal("it runs")
+		}
+	}
+	w.untilShipped("next")
+}
+
+func TestOtherServicesCommitsBringNoProbes(t *testing.T) {
+	w := newWorldOf(t, 12)
+	w.Svc().CommitByID("base").Results[0].TookMs = 300_000
+	for i := range 30 {
+		w.push(&api.Commit{Id: fmt.Sprint("other", i), Ignored: true})
+	}
+	if w.merge("own"); w.Entry("own").HasProbe {
+		t.Error("it has one")
+	}
 }

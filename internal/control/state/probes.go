@@ -55,11 +55,8 @@ func (svc *Service) mayProbe() bool {
 func (svc *Service) probeEvidence(c *api.Commit) (e judge.Evidence, wanted bool) {
 	switch r := c.Probe; {
 	case r == nil:
-		if c.Seq <= busyCommits || svc.Commit(c.Seq-busyCommits) == nil || c.Seq > svc.ShippedSeq+maxProbeReach {
-			return e, false
-		}
-		return e, fleet.Millis(c.Seen.FleetMs-svc.Commit(c.Seq-busyCommits).Seen.FleetMs) < svc.usualBuildTime
-	case r.Conflicts || c.ProbeBaseSeq < svc.FloorSeq || c.ProbeBaseSeq > svc.ShippedSeq: // Its base may have been rolled back.
+		return e, c.Seq <= svc.ShippedSeq+maxProbeReach && svc.cameInARush(c)
+	case r.Conflicts || !svc.baseStands(c):
 		return e, false
 	case r.Failure != "":
 		return judge.Evidence{Status: judge.BuildFailed}, true
@@ -75,6 +72,35 @@ func (svc *Service) probeEvidence(c *api.Commit) (e judge.Evidence, wanted bool)
 		e.Status = judge.Untried
 	}
 	return e, true
+}
+
+// cameInARush reports whether busyCommits of the service's own came in the time of one build before a commit.
+func (svc *Service) cameInARush(c *api.Commit) bool {
+	count := 0
+	for earlier := svc.Commit(c.Seq - 1); earlier != nil && count < busyCommits; earlier = svc.Commit(earlier.Seq - 1) {
+		if fleet.Millis(c.Seen.FleetMs-earlier.Seen.FleetMs) >= svc.usualBuildTime {
+			break
+		} else if !earlier.Ignored && !earlier.Dropped {
+			count++
+		}
+	}
+	return count == busyCommits
+}
+
+// baseStands reports whether nothing has since been rolled back, left out or reverted of the release on which a commit's probe was built.
+func (svc *Service) baseStands(c *api.Commit) bool {
+	if c.ProbeBaseSeq < svc.FloorSeq || c.ProbeBaseSeq > svc.ShippedSeq {
+		return false
+	}
+	mayBeInBase := func(id string) bool {
+		return svc.CommitByID(id).GetSeq() <= c.ProbeBaseSeq && !slices.Contains(c.Probe.Without, id)
+	}
+	for seq := c.ProbeBaseSeq + 1; seq <= svc.ShippedSeq; seq++ {
+		if slices.ContainsFunc(svc.Commit(seq).GetReverts(), mayBeInBase) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(svc.Stable().Without, mayBeInBase)
 }
 
 // treeOn returns the tree that has a commit alone on an earlier position, less some commits.
