@@ -12,12 +12,12 @@ A doubt about the head held only departures and gates.
 
 ## Fix
 
-It also holds the next wave of a train. After a real force push the rollout ends by a `rollback`, or at its deadline. A wave that is open, and a rollout that runs in a later stage, still finish.
+It also holds the next wave of a train. Once the commit is known to be dropped, as after a push on top, a train with waves left ends as overtaken. Otherwise it ends by a `rollback`, or at its deadline. A wave that is open, and a rollout that runs in a later stage, still finish.
 
 ## Cost
 
-A lagging replica can make a rollout run out of time.
+A lagging replica can make a rollout run out of time. A rebase of a rolling commit starts its rollout again.
 
 ## Test
 
-`TestNoWaveOpensWhileTheHeadIsInDoubt` in internal/control/rollout.
+`TestNoWaveOpensWhileTheHeadIsInDoubt` and `TestATrainWhoseCommitIsDroppedOpensNoFurtherWave` in internal/control/rollout.

@@ -124,3 +124,17 @@ func TestNoCommitPassesAGateWhileTheHeadIsInDoubt(t *testing.T) {
 	r.readBranch(0)
 	r.awaitStages("mistake", "mistake", "mistake")
 }
+
+func TestATrainWhoseCommitIsDroppedOpensNoFurtherWave(t *testing.T) {
+	r := newRig(t, 4, &api.Policy{WavesPercent: []float64{25, 100}, BakeMs: 5000})
+	r.shipEach("sound")
+	r.land("mistake")
+	r.untilWave(1)
+	dropped := r.Svc().Running()
+	r.observe(&api.ObserveCommitsRequest{After: "mistake", Rewritten: true, Fork: "sound", Commits: []*api.Commit{{Id: "next"}}})
+	r.runFor(time.Minute)
+	r.Built("next")
+	if r.untilShipped("next"); len(r.exposed(dropped)) > 1 || len(r.Svc().Bars) > 0 {
+		t.Errorf("%d hosts have run it, and the bars are %v", len(r.exposed(dropped)), r.Svc().Bars)
+	}
+}

@@ -207,3 +207,8 @@ func (svc *Service) HeldChanges(forcePush bool) (changes []*api.Change) {
 	}
 	return changes
 }
+
+// CarriesDroppedCommit reports whether a train has waves left for a commit that is no longer on the branch.
+func (svc *Service) CarriesDroppedCommit(r *api.Rollout) bool {
+	return r.ChosenBecause != "" && r.StageIndex == 0 && r.PausedBy == "" && !InLastWave(r) && svc.CommitByID(r.Release.Commit).GetDropped()
+}

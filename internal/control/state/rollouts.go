@@ -459,7 +459,7 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 		if failure.Repeatable && cause == api.Cause_CAUSE_DEADLINE {
 			s.giveWay(svc, r)
 		}
-	case cause == api.Cause_CAUSE_OVERTAKEN && svc.BuildLost(r):
+	case cause == api.Cause_CAUSE_OVERTAKEN && (svc.BuildLost(r) || svc.CarriesDroppedCommit(r)):
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
 	default:
 		return reject(Conflict, "rollout %s has given no grounds for %v", r.Id, cause)

@@ -1,5 +1,5 @@
 """A commit is in its first wave when a force push takes it off the branch. `status` says that the repository no longer shows it, while
-the commit goes on to every host, and stays. The control has no force push."""
+the commit goes on to every host, and stays. CASE=top pushes a commit on top of the earlier tip. The control has no force push."""
 from trainlib import *
 
 
@@ -10,11 +10,13 @@ def scenario():
     need(until(lambda: ever(lambda files: 'harm' in files), 30), 'no wave opened')
     if not CONTROL:
         git('reset', '-q', '--hard', 'HEAD~')
+    if CASE:
+        commit('on top')
     push(), time.sleep(5)
     said = ' '.join(show('status', 'web', lines=30)[1].split())
     spread = all_serve('harm', 55)
     tell(bad)
-    return bool(spread) and 'in place of' in said
+    return bool(spread) and ('in place of' in said or where(bad).get('commit', {}).get('dropped'))
 
 
 main(scenario)
