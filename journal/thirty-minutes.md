@@ -32,6 +32,7 @@ Probes begin only when builds take two minutes, 24 commits come in that time, th
 
 - A probe runs for two bakes, since no train waits for it. If it fails after its start, trees with its commit must pass a run that is half as long again as that took. In `corvane-day` no counted host then runs the fault.
 - If a rollout does fail after its first wave, waiting trees must pass a run as long as that took, up to eight bakes. The suspect's rounds stay long, or the next would free it.
+- If the fault is in that rollout's newest commit, whose build is barred, a later tree's failure makes it the suspect, and its rounds are made on a later tree.
 
 An ordinary pass does not make up for a long run's failure, and is not the "had passed before" that begins an incident.
 

@@ -172,7 +172,7 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 		w.step(c, later)
 		return
 	}
-	e.OnTrial = e.OnTrial || len(needed)+len(e.RevertedNeeds) == 0 && w.beginsAFault(e)
+	e.OnTrial = e.OnTrial || len(needed)+len(e.RevertedNeeds) == 0 && (w.beginsAFault(e) || guard == unguarded && w.beginsALateFault(e, later))
 	returnsAt := min(c.Trial.GetReturnsAt(), w.lastReturn)
 	switch {
 	case guard == api.Hold_GUARD_LIVE:

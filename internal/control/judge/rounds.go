@@ -122,7 +122,7 @@ func (w *walk) controlFor(e *Entry) *Entry {
 	} else if !e.Out {
 		return e.Parent
 	}
-	oldest := max(e.Parent.seq(), w.tip)
+	oldest := w.firstControl(e)
 	for _, base := range slices.Backward(w.line) {
 		lacksIt := base.Seq < e.Seq || slices.Contains(base.Lacks, e.Id)
 		switch {

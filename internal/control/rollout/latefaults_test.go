@@ -28,3 +28,12 @@ func TestCommitsShipAroundAFaultThatOutlastsABake(t *testing.T) {
 	w.merge("e")
 	w.wantInTheEnd("a b c d e", "late")
 }
+
+func TestCommitsShipAroundALateFaultInTheNewestCommitOfItsRollout(t *testing.T) {
+	w := newWorldWithALateFault(t)
+	w.merge("late")
+	w.runUntil("its bar", func() bool { return len(w.Svc().Bars) > 0 })
+	w.merge("sound")
+	w.wantLive("sound", 10*time.Minute)
+	w.wantInTheEnd("sound", "late")
+}
