@@ -54,6 +54,13 @@ func commitFailure(err error) (failure string, own error) {
 
 func attemptNumber(job *api.ClaimCommitResponse) uint32 { return job.Commit.Rebuilds + 1 }
 
+func isProbe(job *api.ClaimCommitResponse) bool { return strings.HasSuffix(job.Job, fleet.ProbeSuffix) }
+
+type noLog struct{}
+
+func (noLog) Write(p []byte) (int, error) { return len(p), nil }
+func (noLog) Close() error                { return nil }
+
 // work is one job: it builds one commit after another.
 func (b *builder) work(ctx context.Context) {
 	failures := retryLog{log: b.log, what: "asking for a commit to build"}
@@ -139,7 +146,10 @@ func (b *builder) runClaim(ctx context.Context, job *api.ClaimCommitResponse) (*
 		}
 	})
 
-	log := b.stores.openLog(service.Name, commit)
+	var log io.WriteCloser = noLog{} // A probe's would take the place of its commit's.
+	if !isProbe(job) {
+		log = b.stores.openLog(service.Name, commit)
+	}
 	result := &api.FinishCommitRequest{Service: service.Name, Commit: commit, Attempt: attemptNumber(job), Job: job.Job}
 	for _, change := range job.LeaveOut {
 		result.Without = append(result.Without, change.Commit)
@@ -202,10 +212,7 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 	}
 	var pushing errgroup.Group
 	defer pushing.Wait()
-	isProbe := strings.HasSuffix(job.Job, fleet.ProbeSuffix)
-	if isProbe {
-		fmt.Fprintln(log, "fleetwave: this is a probe: the commit alone on the stable release. It will not ship, and a failure blames nobody")
-	} else if len(job.LeaveOut) > 0 {
+	if !isProbe(job) && len(job.LeaveOut) > 0 {
 		for _, id := range result.Without {
 			fmt.Fprintf(log, "fleetwave: building without commit %s, which is or may be bad\n", fleet.Short(id))
 		}
@@ -231,7 +238,7 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 	}
 	if pushErr := pushing.Wait(); pushErr != nil {
 		fmt.Fprintf(log, "fleetwave: this build cannot ship, because its commit was not pushed: %v\n", pushErr)
-	} else if len(job.LeaveOut) > 0 && !isProbe {
+	} else if len(job.LeaveOut) > 0 && !isProbe(job) {
 		result.BuiltFrom = revisions[0]
 	}
 	if err != nil {

@@ -30,6 +30,9 @@ const lfsPointerStart = "version https://git-lfs.github.com/spec/"
 // maxPointerBytes is the limit that the specification sets.
 const maxPointerBytes = 1024
 
+// maxPackedPointerBytes leaves room for what tar or a compressor adds to one.
+const maxPackedPointerBytes = 16 << 10
+
 // These bound the search for submodules inside submodules.
 const (
 	maxSubmoduleDepth  = 4
@@ -205,13 +208,16 @@ func (p placeholders) checkEmptyFolders(output *artifact.Source) error {
 	if len(unfetched) == 0 {
 		return nil
 	}
-	filled := map[string]bool{}
+	filled, roots := map[string]bool{}, map[string]bool{".": true}
 	for _, f := range output.Manifest.Files {
-		filled[filepath.Dir(f.Path)] = true
+		if filled[filepath.Dir(f.Path)] = true; filepath.Base(f.Path) == ".gitmodules" {
+			roots[filepath.Dir(f.Path)] = true
+		}
 	}
 	for _, f := range output.Manifest.Files {
 		for _, file := range unfetched {
-			if f.Kind == artifact.Folder && !filled[f.Path] && strings.HasSuffix("/"+f.Path, "/"+file.path) {
+			mayBeChance := !strings.Contains(file.path, "/") && !roots[filepath.Dir(f.Path)] // as var/data is, beside a submodule data
+			if f.Kind == artifact.Folder && !filled[f.Path] && !mayBeChance && strings.HasSuffix("/"+f.Path, "/"+file.path) {
 				return file.failure()
 			}
 		}
@@ -364,14 +370,14 @@ func (e externalFile) isPlaceholder(root *os.Root) bool {
 	return err == nil && string(start) == lfsPointerStart
 }
 
-// hasOtherContents reports whether the file in a pointer's place is not the one that the pointer names.
+// hasOtherContents reports whether the file in a pointer's place is small, and not the one that the pointer names.
 func (e externalFile) hasOtherContents(root *os.Root) bool {
 	f, err := root.OpenFile(e.path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return false
 	}
 	defer f.Close()
-	if info, err := f.Stat(); err != nil || !info.Mode().IsRegular() {
+	if info, err := f.Stat(); err != nil || !info.Mode().IsRegular() || info.Size() > maxPackedPointerBytes {
 		return false
 	}
 	sum := sha256.New()

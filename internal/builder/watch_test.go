@@ -217,6 +217,8 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 		{"touch lib/file; mv model.bin out", "", pointer},
 		{"mkdir out; git archive HEAD lib old.bin | tar -x -C out", "", empty},
 		{nested, "", `blamed: "lib/inner" is an empty submodule`},
+		{"mkdir -p out/var/lib; echo done > out/file", "", "built"},
+		{"cat model.bin; head -c 20000 /dev/zero > model.bin; echo done > out", "", "built: done"},
 		{nested, "!lib/inner", "built"},
 		{"ln model.bin out", "", pointer},
 		{"mkdir out; echo done > out/file; mv lib out", "", empty},

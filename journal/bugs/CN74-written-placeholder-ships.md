@@ -24,5 +24,5 @@ None.
 
 ## Later
 
-The LFS form is fixed. If a build reads a pointer before it writes there, and git-lfs has not run, the file in that place must have the pointer's hash. The cost: a build that reads the pointer, fetches the file by other means and then changes it in place is refused. Test: `TestAPlaceholderNeverShipsInPlaceOfItsFiles`.
+The LFS form is fixed. If a build reads a pointer before it writes there, and git-lfs has not run, a file of up to 16 KB in that place must have the pointer's hash. The cost: a build that reads the pointer, fetches the file by other means and then changes it in place is refused. Test: `TestAPlaceholderNeverShipsInPlaceOfItsFiles`.
 The submodule's form remains, for the reason above: `knownbugs/run CN74`.

@@ -108,7 +108,9 @@ func TestABuildIsNotTriedAgainWithoutTheHostThatFellSilentOnIt(t *testing.T) {
 	r.untilWave(1)
 	r.runFor(2 * time.Second)
 	r.exposed(r.Svc().Running())[0].dead = true
-	if r.runFor(10 * time.Minute); r.Svc().CommitByID("killer").Shipped != nil {
+	r.runFor(5 * time.Minute)
+	r.applyMode("other") // The success of new settings says nothing about it.
+	if r.runFor(5 * time.Minute); r.Svc().CommitByID("killer").Shipped != nil {
 		t.Fatal("it has gone to the other hosts")
 	}
 	r.shipEach("next")

@@ -37,3 +37,23 @@ func TestCommitsShipAroundALateFaultInTheNewestCommitOfItsRollout(t *testing.T) 
 	w.wantLive("sound", 10*time.Minute)
 	w.wantInTheEnd("sound", "late")
 }
+
+func TestLongRunsDoNotMakeAFixLate(t *testing.T) {
+	w := newWorld(t)
+	w.applyChange(func(s *api.Service) { s.Policy.WavesPercent, s.Policy.BakeMs = []float64{25, 50, 75, 100}, 270_000 })
+	w.failsOn = func(h *host, t tree) bool { return t.hasBad() && !w.isCanary(h) && len(w.Svc().Running().GetWaves()) == 4 }
+	w.watch = func() {
+		for _, h := range w.hosts {
+			if w.failsOn(h, w.trees[h.serving.GetBuild()]) && !h.gaveUp(h.serving) {
+				h.fail(h.serving)
+			}
+		}
+	}
+	w.merge("bad")
+	if w.runFor(20 * time.Minute); len(w.Svc().Bars) == 0 {
+		t.Fatalf("there is no verdict, and the train waits for %s", w.waitingFor())
+	}
+	w.failsWhen(func(tree) bool { return false })
+	w.merge("fix")
+	w.wantLive("bad fix", 25*time.Minute)
+}

@@ -98,7 +98,7 @@ func (t *term) ignoredSinceRolloutOf(svc *state.Service, stage int, release *api
 
 // mayHaveSilenced keeps the train from trying a build again without the hosts that fell silent in its early waves.
 func (t *term) mayHaveSilenced(svc *state.Service, build string) wait {
-	if svc.IgnoredHosts == nil || svc.EarlyWaves.GetBuild() != build || timeouts(svc)[build] == 0 {
+	if svc.IgnoredHosts == nil || svc.EarlyWaves.GetBuild() != build {
 		return wait{}
 	}
 	hosts := roaring.FastAnd(state.Hosts(svc.EarlyWaves.Hosts), state.Hosts(svc.IgnoredHosts), t.state.Countable(svc))

@@ -93,7 +93,7 @@ func (p *progress) whyStalled() string {
 // holdsUpACommit reports whether a train whose build has failed to start should make way for one that may have the fix.
 func (p *progress) holdsUpACommit() bool {
 	if p.ChosenBecause == "" || p.StageIndex > 0 || p.PausedBy != "" || p.svc.FrozenBecause != "" || len(p.Waves) != 1 || p.Waves[0].Reached != nil ||
-		p.best.healthy > 0 || p.failed.IsEmpty() || p.now() < fleet.Millis(p.Waves[0].Opened.FleetMs)+verdictPatience {
+		p.best.healthy > 0 || p.failed.IsEmpty() || p.now() < fleet.Millis(p.Waves[0].Opened.FleetMs)+max(verdictPatience, p.startTimeout()) {
 		return false
 	}
 	return slices.ContainsFunc(p.svc.Queue(), func(c *api.Commit) bool {

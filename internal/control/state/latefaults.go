@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/judge"
@@ -13,6 +14,20 @@ import (
 
 // maxLongBakes limits a long bake, in ordinary ones. A rollout may have been paused, or slow for other reasons.
 const maxLongBakes = 8
+
+const (
+	// fixWithin is what a fix may spend in its build and in bakes. The rest of the promised 30 minutes is for fetches and starts.
+	fixWithin = 25 * time.Minute
+	// longRunsBeforeAFix counts its own, and those of the search that it may have to wait for.
+	longRunsBeforeAFix = 3
+)
+
+// longestBakeMs is the most that a long bake may last. If that is no more than the usual one, there are none.
+func (svc *Service) longestBakeMs() int64 {
+	usual := svc.Spec.Policy.GetBakeMs()
+	left := (fixWithin - svc.usualBuildTime).Milliseconds() - usual*int64(len(svc.Spec.Policy.GetWavesPercent()))
+	return min(maxLongBakes*usual, left/longRunsBeforeAFix)
+}
 
 // A lateFault is one that has failed the rollout of a tree within bakeMs. The zero value stands for none.
 type lateFault struct {
@@ -32,7 +47,7 @@ func (svc *Service) findLateFault() (fault lateFault) {
 			r.Ending.GetCause() != api.Cause_CAUSE_VERDICT || svc.Barred(r.Release.Build) == nil || svc.Commit(r.ToSeq).GetDropped() {
 			continue
 		}
-		if took := min(r.Ending.Ended.FleetMs-r.Waves[0].Reached.FleetMs, maxLongBakes*usual); took > usual {
+		if took := min(r.Ending.Ended.FleetMs-r.Waves[0].Reached.FleetMs, svc.longestBakeMs()); took > usual {
 			fault = lateFault{r.ToSeq, r.Release.Without, max(fault.bakeMs, took)}
 		}
 	}
@@ -44,7 +59,7 @@ func (svc *Service) findLateProbes() map[*api.Commit]int64 {
 	for _, c := range svc.Queue() {
 		isFailure := func(run *api.CanaryRun) bool { return run.Result == api.CanaryRun_RESULT_FAILED }
 		if c.Probe != nil && !Skipped(c) && slices.ContainsFunc(svc.runsOf[c.Probe.Build], isFailure) {
-			bakes[c] = svc.standing(c.Probe.Build, svc.nextDigest).LongBakeMs()
+			bakes[c] = min(svc.standing(c.Probe.Build, svc.nextDigest).LongBakeMs(), svc.longestBakeMs())
 		}
 	}
 	return bakes
@@ -79,11 +94,11 @@ func (svc *Service) LongBakeFor(run *api.CanaryRun) (ms int64) {
 			}
 		}
 	} else if c := svc.CommitByID(run.Commit); run.Probe {
-		ms = probeBakes * svc.Spec.Policy.BakeMs
+		ms = min(probeBakes*svc.Spec.Policy.BakeMs, svc.longestBakeMs())
 	} else if c != nil {
 		ms = max(svc.longBakeOf(c, c.Without), svc.standing(run.Build, run.Settings).LongBakeMs())
 	}
-	if ms == 0 {
+	if ms <= 0 {
 		return 0
 	}
 	return max(ms, svc.Spec.Policy.BakeMs)

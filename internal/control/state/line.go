@@ -36,7 +36,8 @@ func (svc *Service) overtaken(c *api.Commit) bool {
 func (svc *Service) deriveLine() {
 	svc.next = svc.settingsWith(svc.waitingChanges())
 	svc.nextDigest = settingsDigest(svc.next)
-	svc.lateFault, svc.lateProbes, svc.usualBuildTime = svc.findLateFault(), svc.findLateProbes(), svc.timeBuilds()
+	svc.usualBuildTime = svc.timeBuilds()
+	svc.lateFault, svc.lateProbes = svc.findLateFault(), svc.findLateProbes()
 	svc.branch = svc.describeBranch()
 	review := judge.Judge(svc.branch)
 	svc.line, svc.agenda = review.Line, review.Agenda

@@ -362,7 +362,7 @@ func (s *State) openWave(svc *Service, open *api.OpenWave) error {
 		svc.WaveHosts = fleet.EncodeHosts(added)
 		wave.ExtraHosts = max(wave.Size, uint32(added.AndCardinality(Hosts(r.CountedHosts)))) - wave.Size
 	}
-	if r.StageIndex == 0 {
+	if r.StageIndex == 0 && r.Release.Build != svc.Stable().GetBuild() {
 		svc.EarlyWaves = nil
 		if !InLastWave(r) && r.Policy.IgnoreSilent != nil {
 			svc.EarlyWaves = &api.EarlyWaves{Build: r.Release.Build, Hosts: svc.WaveHosts}
