@@ -57,4 +57,4 @@ The runs of `slow-builds` came before one last mend. That mend came from seed 1 
 
 ## What is left
 
-[knownbugs/M3](../knownbugs/M3) has the rest. Probes have run in the simulator and in unit tests, and not on real processes.
+[knownbugs/M3](../knownbugs/M3) has the rest. On real processes, probes have had one small run, of five commits, which held a late fault before any counted host ran it. Rebooting hosts have only been simulated.
