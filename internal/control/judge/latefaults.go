@@ -25,7 +25,9 @@ func (w *walk) beginsALateFault(e *Entry, later []*api.Commit) bool {
 	return false
 }
 
-func (e *Entry) isBarredByVerdict() bool { return e.Bar.GetCause() == api.Cause_CAUSE_VERDICT && e.Bar.Convicted == "" }
+func (e *Entry) isBarredByVerdict() bool {
+	return e.Bar.GetCause() == api.Cause_CAUSE_VERDICT
+}
 
 // firstControl returns the oldest position on which a commit that is left out can be tried.
 func (w *walk) firstControl(e *Entry) uint64 {

@@ -41,7 +41,9 @@ func TestCommitsShipAroundALateFaultInTheNewestCommitOfItsRollout(t *testing.T) 
 func TestLongRunsDoNotMakeAFixLate(t *testing.T) {
 	w := newWorld(t)
 	w.applyChange(func(s *api.Service) { s.Policy.WavesPercent, s.Policy.BakeMs = []float64{25, 50, 75, 100}, 270_000 })
-	w.failsOn = func(h *host, t tree) bool { return t.hasBad() && !w.isCanary(h) && len(w.Svc().Running().GetWaves()) == 4 }
+	w.failsOn = func(h *host, t tree) bool {
+		return t.hasBad() && !w.isCanary(h) && len(w.Svc().Running().GetWaves()) == 4
+	}
 	w.watch = func() {
 		for _, h := range w.hosts {
 			if w.failsOn(h, w.trees[h.serving.GetBuild()]) && !h.gaveUp(h.serving) {
