@@ -222,7 +222,7 @@ func (c *checker) job(stmt *syntax.Stmt, p place) {
 // statement sees that a statement's status is a failure if anything in it has failed.
 func (c *checker) statement(stmt *syntax.Stmt, p place) {
 	if stmt.Negated {
-		failsOnYes := p.failsOnNo || p.asserted || p.noted || !p.tested && !p.asked && !(p.last && p.leave == "return")
+		failsOnYes := p.failsOnNo || !p.tested && !p.asked && !(p.last && p.leave == "return")
 		if !p.tested || p.handled {
 			p = p.question()
 		}
@@ -342,6 +342,7 @@ func (c *checker) pair(cmd *syntax.BinaryCmd, p place) {
 		left = p.condition()
 		if cmd.Op == syntax.OrStmt && !p.tested {
 			left.handled, left.asserted, left.asked = true, functions(nil).givesUp(cmd.Y), false
+			left.failsOnNo = c.givesUp(cmd.Y)
 			left.noted = isAssignment(lastOf(cmd.Y)) || !left.asserted && c.givesUp(cmd.Y)
 		} else if cmd.Op == syntax.AndStmt && c.givesUp(cmd.Y) && !calls(cmd.Y, "return") {
 			left.asked, left.failsOnYes = true, true
@@ -350,7 +351,7 @@ func (c *checker) pair(cmd *syntax.BinaryCmd, p place) {
 	default:
 		left.lax, left.last, left.asserted = true, true, false
 		left.asked = p.asked || p.tested && (endsInPipe(cmd.X) || c.givesUp(cmd.Y))
-		left.failsOnYes = c.givesUp(cmd.Y)
+		left.failsOnYes = c.endsScript([]*syntax.Stmt{cmd.Y})
 	}
 	c.statement(cmd.X, left)
 	c.statement(cmd.Y, right)

@@ -405,6 +405,9 @@ func TestStricterChecksSpareSoundScripts(t *testing.T) {
 		`if [ "$(ls /nowhere | wc -l | xargs)" != 0 ]; then exit 1; fi`:                                  "end",
 		`if [ -z "$(cat /nowhere | sha256sum)" ]; then exit 1; fi`:                                       "end",
 		`sleep 60 >&- & db=$!; trap 'sh -c "kill $db"; while [ -e /proc/$db ]; do sleep 0.1; done' EXIT`: "end",
+		"f() { false | grep -q ok && return || echo no; }; f":                                            "no end",
+		"! false | grep -q x || v=1":                                                                     "end",
+		`if [ -n "$(ls /nowhere | xargs -r basename)" ]; then exit 1; fi`:                                "end",
 		"for i in 1; do true && { false && true; break; }; done":                                         fails,
 	} {
 		if got := run(t, text+"\necho end", Build); got != want {

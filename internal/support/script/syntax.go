@@ -345,8 +345,8 @@ func (s substitution) isProbe() bool {
 }
 
 var (
-	execOption  = regexp.MustCompile(`^-exec(dir)?$`)
-	grepCommand = regexp.MustCompile(`^([efz]?grep|rg)$`)
+	execOption    = regexp.MustCompile(`^-exec(dir)?$`)
+	lookUpCommand = regexp.MustCompile(`^([efz]?grep|rg|basename|dirname)$`)
 )
 
 // isProbe reports whether a pipeline only filters what a command has looked up. One whose errors it discards counts as such.
@@ -355,11 +355,11 @@ func isProbe(stmt *syntax.Stmt) bool {
 	runsMore := func(member *syntax.Stmt) bool {
 		call, _ := member.Cmd.(*syntax.CallExpr)
 		isOwn := call != nil && len(call.Args) > 0 && strings.Contains(call.Args[0].Lit(), "/")
-		return (isOwn || calls(member, "xargs") && len(call.Args) > 1) && !mentions(member, grepCommand)
+		return (isOwn || calls(member, "xargs") && len(call.Args) > 1) && !mentions(member, lookUpCommand)
 	}
 	discardsErrors := func(r *syntax.Redirect) bool { return r.N != nil && r.N.Value == "2" && r.Word.Lit() == "/dev/null" }
 	looksUp := calls(first, "command", "which", "type", "ls", "cat", "find", "stat", "readlink", "pgrep", "pidof", "printenv", "getent", "id", "git", "diff", "cmp", "expr", "pwd")
-	return !slices.ContainsFunc(rest, runsMore) && (slices.ContainsFunc(first.Redirs, discardsErrors) || looksUp && (!mentions(first, execOption) || mentions(first, grepCommand)))
+	return !slices.ContainsFunc(rest, runsMore) && (slices.ContainsFunc(first.Redirs, discardsErrors) || looksUp && (!mentions(first, execOption) || mentions(first, lookUpCommand)))
 }
 
 // listsJobs reports whether a statement begins with `jobs`, which would find none in a further subshell.
