@@ -11,3 +11,8 @@
 **Cost.** None.
 
 **Test.** `state.TestALaterStagesVerdictOnABuildLeavesTheFirstAtItsAddress`
+
+## Why the fixed port stays so
+
+A new build comes with `port: 9001` in place of 9000, and a later stage rejects it. In one history the old code reads `$PORT`, and clients have moved to 9001. In the other it listens on 9000 whatever it is told.
+The files and reports are the same, since the old build has never run with the new port. Keeping 9001 would leave the second without a healthy program on any host of the stage. Going back gives a release that is known to run.

@@ -73,3 +73,18 @@ func TestARollbackThatMayBeMeantForALostSettingBarsNoBuild(t *testing.T) {
 		l.Must(rollbackBy(&api.RollbackRequest{To: first}))
 	}
 }
+
+func TestKeepTakesOverTheRolloutOfABuildWhoseBarWasLifted(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	kept(l, restoredAfter(l, func() {
+		shipped(l, "v2")
+		undoStable(l)
+		l.Must(liftBar("v2"))
+		thawIfFrozen(l)
+		baking(l, "v2")
+	}))
+	if l.Svc().Barred(BuildID("v2")) != nil || len(l.Svc().Goal.Withdrawn) != 1 {
+		t.Errorf("the bars are %v, and the withdrawn builds %v", l.Svc().Bars, l.Svc().Goal.Withdrawn)
+	}
+}

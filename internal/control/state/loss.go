@@ -313,6 +313,10 @@ func (s *State) barWithdrawn(svc *Service, last *api.Goal, decided *api.Stamp) (
 		if slices.Contains(svc.Withdrawn, build) {
 			continue
 		}
+		if !barredIn(last, build) {
+			svc.Withdrawn = newest(append(svc.Withdrawn, build), keptWithdrawals)
+			continue
+		}
 		if svc.Running().GetRelease().GetBuild() == build {
 			s.endRolledBack(svc, decided, api.Cause_CAUSE_OVERTAKEN, "its build was "+why)
 		}

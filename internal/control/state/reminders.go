@@ -51,7 +51,11 @@ func listsSuccess(goal *api.Goal, rollout string) bool {
 	return listsDigest(goal.GetRecentSuccesses(), successDigest(rollout))
 }
 
+// barredIn reports whether a goal shows a build to be barred. One whose bar has been lifted is listed as withdrawn until it has succeeded again.
 func barredIn(goal *api.Goal, build string) bool {
+	if slices.ContainsFunc(goal.GetAssignments(), func(a *api.Assignment) bool { return a.Release.GetBuild() == build }) {
+		return false
+	}
 	return slices.Contains(goal.GetWithdrawn(), build) || listsDigest(goal.GetRecentBars(), oldBarOf(build))
 }
 
