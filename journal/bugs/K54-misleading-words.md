@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `cli.TestChangesAreNamedByTheFilesKeys`, `cli.TestTheBytesOfAnEarlierRolloutAreNotSaidToHaveMoved`, `rollout.TestACanaryIsFailingJustAfterItsRunHasFailed`.
+
+## What stays
+
+The guard against older copies of a file keeps checksums of these very words, which controllers of 0.3.0 write and read too. Other words would let an older copy take a limit back during an upgrade. `knownbugs/run K54` shows it.
