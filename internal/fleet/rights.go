@@ -255,7 +255,12 @@ func NeedsRecord(n *api.Node) bool {
 
 // IsForgotten reports whether a member list shows that a restore has lost the record which a certificate's holder needs.
 func IsForgotten(list *api.MemberList, n *api.Node) bool {
-	return NeedsRecord(n) && slices.ContainsFunc(list.GetForgottenSerials(), func(r *api.SerialRange) bool {
+	return NeedsRecord(n) && HasForgottenKey(list, n)
+}
+
+// HasForgottenKey reports whether a node got its key in entries that a restore has lost.
+func HasForgottenKey(list *api.MemberList, n *api.Node) bool {
+	return slices.ContainsFunc(list.GetForgottenSerials(), func(r *api.SerialRange) bool {
 		return r.First <= n.KeySerial && n.KeySerial <= r.Last
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -160,13 +159,6 @@ func lastRestore(id *identity.Identity) (last uint64) {
 	return last
 }
 
-// wasForgotten reports whether a node got its key in entries that a restore has lost.
-func wasForgotten(n *api.Node, members *api.MemberList) bool {
-	return slices.ContainsFunc(members.GetForgottenSerials(), func(lost *api.SerialRange) bool {
-		return lost.First <= n.KeySerial && n.KeySerial <= lost.Last
-	})
-}
-
 // renewAfterRestores shows a host's certificate to the controllers after each restore, since they may have forgotten the host. A process
 // cannot know whether an earlier one got that far, so in a fleet that has been restored each does so once.
 func renewAfterRestores(ctx context.Context, id *identity.Identity) {
@@ -177,7 +169,7 @@ func renewAfterRestores(ctx context.Context, id *identity.Identity) {
 			wait.For(ctx, changed)
 			continue
 		}
-		if !wasForgotten(id.Node(), id.MemberList()) { // One that was is counted nowhere until it has called, and a rotation would shut it out.
+		if !fleet.HasForgottenKey(id.MemberList(), id.Node()) { // One that was is counted nowhere until it has called, and a rotation would shut it out.
 			wait.Sleep(ctx, fleet.RenewalDelay(id.Node().Number))
 		}
 		c := New(id)
