@@ -1224,8 +1224,10 @@ type GetServiceResponse struct {
 	AwaitsKeep bool `protobuf:"varint,581,opt,name=awaits_keep,json=awaitsKeep,proto3" json:"awaits_keep,omitempty"`
 	// While a rollback has it frozen: the commits of that rollback that will ship again after a thaw.
 	RolledBackCommits []string `protobuf:"bytes,590,rep,name=rolled_back_commits,json=rolledBackCommits,proto3" json:"rolled_back_commits,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A builder has just tried to read the branch, and failed.
+	BranchUnreadable bool `protobuf:"varint,6400,opt,name=branch_unreadable,json=branchUnreadable,proto3" json:"branch_unreadable,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetServiceResponse) Reset() {
@@ -1389,6 +1391,13 @@ func (x *GetServiceResponse) GetRolledBackCommits() []string {
 		return x.RolledBackCommits
 	}
 	return nil
+}
+
+func (x *GetServiceResponse) GetBranchUnreadable() bool {
+	if x != nil {
+		return x.BranchUnreadable
+	}
+	return false
 }
 
 type BarredBuild struct {
@@ -8038,7 +8047,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\xcd\x06\n" +
+	"withBranch\"\xfb\x06\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -8060,7 +8069,8 @@ const file_control_proto_rawDesc = "" +
 	"\x10earlier_releases\x18\xc4\x04 \x03(\v2\x15.fleetwave.v1.ReleaseR\x0fearlierReleases\x12 \n" +
 	"\vawaits_keep\x18\xc5\x04 \x01(\bR\n" +
 	"awaitsKeep\x12/\n" +
-	"\x13rolled_back_commits\x18\xce\x04 \x03(\tR\x11rolledBackCommitsB\x15\n" +
+	"\x13rolled_back_commits\x18\xce\x04 \x03(\tR\x11rolledBackCommits\x12,\n" +
+	"\x11branch_unreadable\x18\x802 \x01(\bR\x10branchUnreadableB\x15\n" +
 	"\x13_branch_read_ms_ago\"p\n" +
 	"\vBarredBuild\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +

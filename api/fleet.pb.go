@@ -5929,10 +5929,14 @@ type Commit struct {
 	DroppedAfterSeq uint64 `protobuf:"varint,6100,opt,name=dropped_after_seq,json=droppedAfterSeq,proto3" json:"dropped_after_seq,omitempty"`
 	// Until it ships: the build of this commit alone on the release that was stable, which has the position probe_base_seq and lacks the
 	// commits in probe.without. It never ships, and only shows where to look for a fault.
-	Probe         *BuildResult `protobuf:"bytes,6300,opt,name=probe,proto3" json:"probe,omitempty"`
-	ProbeBaseSeq  uint64       `protobuf:"varint,6301,opt,name=probe_base_seq,json=probeBaseSeq,proto3" json:"probe_base_seq,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Probe        *BuildResult `protobuf:"bytes,6300,opt,name=probe,proto3" json:"probe,omitempty"`
+	ProbeBaseSeq uint64       `protobuf:"varint,6301,opt,name=probe_base_seq,json=probeBaseSeq,proto3" json:"probe_base_seq,omitempty"`
+	// The last builds that it had before it was built afresh. A hold covers those too.
+	FormerBuilds []string `protobuf:"bytes,6400,rep,name=former_builds,json=formerBuilds,proto3" json:"former_builds,omitempty"`
+	// Its build was made by other commands than the source now has, while it was rolling out.
+	BuiltOtherwise bool `protobuf:"varint,6401,opt,name=built_otherwise,json=builtOtherwise,proto3" json:"built_otherwise,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -6308,6 +6312,20 @@ func (x *Commit) GetProbeBaseSeq() uint64 {
 		return x.ProbeBaseSeq
 	}
 	return 0
+}
+
+func (x *Commit) GetFormerBuilds() []string {
+	if x != nil {
+		return x.FormerBuilds
+	}
+	return nil
+}
+
+func (x *Commit) GetBuiltOtherwise() bool {
+	if x != nil {
+		return x.BuiltOtherwise
+	}
+	return false
 }
 
 // A Tree is a position on a branch, less some commits.
@@ -7553,7 +7571,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04pair\x18\v \x01(\bB\x02\x18\x01R\x04pair\x12'\n" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
-	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xfd\r\n" +
+	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xcd\x0e\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -7611,7 +7629,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\x14may_have_live_change\x18\xfa\x05 \x01(\bR\x11mayHaveLiveChange\x12+\n" +
 	"\x11dropped_after_seq\x18\xd4/ \x01(\x04R\x0fdroppedAfterSeq\x120\n" +
 	"\x05probe\x18\x9c1 \x01(\v2\x19.fleetwave.v1.BuildResultR\x05probe\x12%\n" +
-	"\x0eprobe_base_seq\x18\x9d1 \x01(\x04R\fprobeBaseSeq\"8\n" +
+	"\x0eprobe_base_seq\x18\x9d1 \x01(\x04R\fprobeBaseSeq\x12$\n" +
+	"\rformer_builds\x18\x802 \x03(\tR\fformerBuilds\x12(\n" +
+	"\x0fbuilt_otherwise\x18\x812 \x01(\bR\x0ebuiltOtherwise\"8\n" +
 	"\x04Tree\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\tR\awithout\"\xbe\x05\n" +

@@ -11,3 +11,7 @@
 **Cost.** In such a repository it lasts at least 3 s, and up to one poll more. It runs out while no builder reads the other branch.
 
 **Test.** `cli.TestTheWaitForACommitLastsUntilEveryBranchHasBeenRead`
+
+## What the fix broke
+
+A tester (a model) saw by reading that one service with a deleted branch made every wait run out (TR109). A branch that a builder has just failed to read is now passed over, so a commit that was pushed there in such an outage is not waited for.

@@ -11,3 +11,7 @@
 **Cost.** Those builds. A rollout that is running goes on, and so does a release at a gate.
 
 **Test.** `state.TestAWaitingCommitIsBuiltAgainUnderNewCommands`
+
+## What the fix broke
+
+A tester (a model) saw by reading that a hold no longer knew the forgotten build, which `ship --build` could then ship (TR110), and that a commit whose rollout was running kept its build after an abort (TR111). A commit now remembers its former builds, and is built again once that rollout has ended. The tests are beside the first.

@@ -16,3 +16,7 @@
 
 A release now also stays at its gate if mere settings replace one of its values or secrets in the stage before, and set out before its soak has ended. A value that changes together with a build does not count: it may do so with each build, and then none would ever pass.
 The cost: a value that is changed by itself more often than the soak lasts keeps the gate shut, until an approval names a release. The test is `state.TestAValueThatIsCorrectedDuringItsSoakStaysAtItsGate`.
+
+## What the fix broke
+
+A tester (a model) saw by reading that this cost falls on any secret that a job rotates hourly, and on all builds with it. Only the first new value since the stage's stable one is now held up, so a second bad value in a row still passes (`state.TestASecretThatIsRotatedMoreOftenThanTheSoakDoesNotShutTheGate`).

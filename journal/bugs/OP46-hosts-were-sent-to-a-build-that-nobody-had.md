@@ -11,3 +11,7 @@
 **Cost.** That refusal. `ship --build` reaches any build that the stores have.
 
 **Test.** `state.TestAfterARestoreNoOrderLeadsToABuildThatNobodyHas`
+
+## What the fix broke
+
+A tester (a model) saw by reading that a gap in the sequences, which any abort leaves, refused the way back to the goal's own fallback. `keep` now notes where the goal named no earlier release (`state.TestAfterARestoreHostsGoBackToTheirFallbackWithoutAnyStore`).

@@ -11,3 +11,7 @@
 **Cost.** One more question to each relay. If all have restarted, only hosts know of it, and the way is still to run `upgrade` and then `keep`.
 
 **Test.** The tester's script.
+
+## What the fix broke
+
+A tester (a model) saw by reading that `keep` also made the service again after its deletion. A deleted goal now counts as none. That has no test.

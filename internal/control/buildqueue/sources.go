@@ -73,7 +73,7 @@ func (q *Queue) SourceProblem(now time.Duration, svc *state.Service) string {
 		return ""
 	case now > max(q.lastCall, q.termBegan)+builderSilence:
 		return NoBuilder
-	case e.message != "" && now <= e.at+builderSilence:
+	case q.cannotFollow(now, svc):
 		return fmt.Sprintf("%s cannot follow the branch, so check the service's source and that builder's access: %s",
 			e.builder, e.message)
 	}
@@ -119,4 +119,14 @@ func (q *Queue) explainSetback(
 		}
 	}
 	return ""
+}
+
+// BranchUnreadable reports whether a builder's last try to read the service's branch is recent, and has failed.
+func (q *Queue) BranchUnreadable(at *api.Stamp, svc *state.Service) bool {
+	return q.cannotFollow(fleet.Millis(at.FleetMs), svc)
+}
+
+func (q *Queue) cannotFollow(now time.Duration, svc *state.Service) bool {
+	e := q.sourceErrors[svc.Name()]
+	return e.message != "" && now <= e.at+builderSilence
 }

@@ -83,6 +83,7 @@ func describeService(ctx context.Context, t *term, svc *state.Service) *api.GetS
 		Service: visibleSpec(ctx, svc.Spec), Goal: svc.GoalView(), ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause,
 		AwaitsKeep: svc.Loss != nil, FileVersion: svc.FileVersion, Head: svc.Head, HostCount: uint32(t.state.Members(svc).GetCardinality()), PendingSettings: svc.PendingSettings(),
 		Stages: t.leader.Stages(svc), Bases: svc.BasesToFetch(), BranchReadMsAgo: t.leader.BranchReadMsAgo(t.machine.now(), svc),
+		BranchUnreadable:  t.leader.BranchUnreadable(t.machine.now(), svc),
 		HeadOfOtherBranch: svc.HeadOfOtherBranch,
 	}
 }

@@ -20,6 +20,8 @@ const (
 	byUnknown = "unknown"
 	// afterLostReleases is the reason of a lost rollout whose previous release may be another than its record says.
 	afterLostReleases = "some releases before it are lost"
+	// afterLostBuilds is that of one whose previous release on record the goal does not name at all.
+	afterLostBuilds = "the releases before it are not known"
 )
 
 func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
@@ -183,14 +185,16 @@ func (s *State) adoptGoodReleases(svc *Service, stage int, inGoal *stageInGoal) 
 	for _, r := range []*api.Release{inGoal.fallback, inGoal.stable} {
 		if r != nil {
 			previous := at(record.Good, slices.IndexFunc(record.Good, func(good *api.Release) bool { return good.Sequence < r.Sequence }))
-			record.Good = withRelease(record.Good, s.recordLostSuccess(svc, stage, r, previous))
+			r = s.recordLostSuccess(svc, stage, r, previous)
+			if record.Good = withRelease(record.Good, r); previous != nil && !inGoal.names(previous) {
+				svc.explainLost(r, afterLostBuilds)
+			}
 		}
 	}
 	// The first of the older releases is the one before the stable one, unless that is the fallback.
 	known := func(r *api.Release) bool { return r.Id == inGoal.olderGood[0] }
-	if r := svc.Rollout(svc.StableIn(stage).GetRollout()); r.GetOrderedBy() == byUnknown && len(inGoal.olderGood) > 0 && !slices.ContainsFunc(record.Good, known) {
-		marked := fleet.ShallowCopy(r) // A dry run shares the rollouts with the real state.
-		marked.Reason, svc.Rollouts[slices.Index(svc.Rollouts, r)] = afterLostReleases, marked
+	if len(inGoal.olderGood) > 0 && !slices.ContainsFunc(record.Good, known) {
+		svc.explainLost(svc.StableIn(stage), afterLostReleases)
 	}
 	for _, r := range at(svc.Stages, stage+1).GetGood() {
 		record.Good = withRelease(record.Good, r)
@@ -199,6 +203,14 @@ func (s *State) adoptGoodReleases(svc *Service, stage int, inGoal *stageInGoal) 
 		if !inGoal.names(r) && !slices.Contains(record.Reverted, r.Sequence) {
 			record.Reverted = append(record.Reverted, r.Sequence)
 		}
+	}
+}
+
+// explainLost adds a reason to a release's rollout, if only the goal has shown that.
+func (svc *Service) explainLost(release *api.Release, reason string) {
+	if r := svc.Rollout(release.GetRollout()); r.GetOrderedBy() == byUnknown {
+		marked := fleet.ShallowCopy(r) // A dry run shares the rollouts with the real state.
+		marked.Reason, svc.Rollouts[slices.Index(svc.Rollouts, r)] = withReason(r.Reason, reason), marked
 	}
 }
 
@@ -211,7 +223,7 @@ func (svc *Service) behindLostReleases(stage int, r *api.Release) bool {
 		}
 	}
 	return next.GetSequence() > r.Sequence+1 && next.Build != r.Build && svc.Rollout(next.Rollout).GetOrderedBy() == byUnknown &&
-		svc.Rollout(r.Rollout).GetOrderedBy() != byUnknown
+		strings.Contains(svc.Rollout(next.Rollout).Reason, afterLostBuilds)
 }
 
 // adoptBuild sees to it that the build of a release in the goal is on record, and not barred.

@@ -276,11 +276,19 @@ func (svc *Service) requeue(c *api.Commit) {
 	}
 }
 
+const keptFormerBuilds = 4
+
 // startAfresh forgets every attempt to build a commit, its trial, and what the canaries showed about its build unless that is barred.
 func (svc *Service) startAfresh(c *api.Commit) {
 	if svc.heldBack(c.Build) && svc.Barred(c.Build) == nil {
 		svc.forgetCanaryRuns(c.Build)
 	}
+	for _, result := range c.Results {
+		if result.Build != "" && len(result.Without) == 0 && !slices.Contains(c.FormerBuilds, result.Build) {
+			c.FormerBuilds = newest(append(c.FormerBuilds, result.Build), keptFormerBuilds)
+		}
+	}
+	c.BuiltOtherwise = false
 	c.Results, c.Revert, c.Trial, c.PossibleFixes, c.Probe = nil, nil, nil, nil, nil
 	svc.requeue(c)
 }
@@ -292,11 +300,17 @@ func (svc *Service) worthRebuilding(c *api.Commit) bool {
 	return e != nil && (c.Build == "" || e.Waits && (failed || e.OnTrial || Unpushed(e)))
 }
 
-// builtOtherwise reports whether a commit that has yet to set out was built or verified by other commands than a new file has.
-func (svc *Service) builtOtherwise(c *api.Commit, next *api.Source) bool {
-	old := svc.Spec.Source
-	same := old.GetBuildCommand() == next.GetBuildCommand() && old.GetVerifyCommand() == next.GetVerifyCommand() && old.GetOutput() == next.GetOutput()
-	return !same && c.Seq > svc.Running().GetToSeq() && svc.Barred(c.Build) == nil
+func sameCommands(a, b *api.Source) bool {
+	return a.GetBuildCommand() == b.GetBuildCommand() && a.GetVerifyCommand() == b.GetVerifyCommand() && a.GetOutput() == b.GetOutput()
+}
+
+// rebuildOutdated sends the waiting commits that former commands have built back to the builders, once no rollout carries them.
+func (svc *Service) rebuildOutdated() {
+	for _, c := range svc.window() { // A dry run shares the others with the real state.
+		if c.BuiltOtherwise && c.ShippedIn == "" && c.Seq > svc.Running().GetToSeq() && svc.Barred(c.Build) == nil {
+			svc.startAfresh(c)
+		}
+	}
 }
 
 // sourceChanged forgets the failures of the waiting commits, which may have been the fault of the old build settings. With other
@@ -315,8 +329,12 @@ func (s *State) sourceChanged(svc *Service, next *api.Source) {
 		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs) // No builder could show that any more.
 	}
 	for _, e := range svc.line {
-		if e.Waits && (svc.worthRebuilding(e.Commit) || svc.builtOtherwise(e.Commit, next)) && next.GetBuildCommand() != "" {
+		switch {
+		case !e.Waits || next.GetBuildCommand() == "":
+		case svc.worthRebuilding(e.Commit):
 			svc.startAfresh(e.Commit)
+		case !sameCommands(svc.Spec.Source, next):
+			e.Commit.BuiltOtherwise = true
 		}
 	}
 	if len(next.GetInOrder()) > 0 && !slices.Equal(svc.Spec.Source.GetInOrder(), next.InOrder) {

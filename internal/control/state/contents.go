@@ -59,6 +59,9 @@ func (svc *Service) originsOf(build string) (origins []*api.Release) {
 		if c.Probe != nil && c.Probe.Build == build {
 			origins = append(origins, &api.Release{Commit: c.Id, Without: svc.treeOn(c, c.ProbeBaseSeq, c.Probe.Without).Without})
 		}
+		if slices.Contains(c.FormerBuilds, build) {
+			origins = append(origins, &api.Release{Commit: c.Id})
+		}
 		if c.Storing == build {
 			origins = append(origins, &api.Release{Commit: c.Id, Without: c.Without})
 		}

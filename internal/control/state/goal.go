@@ -17,6 +17,7 @@ func (s *State) refresh(svc *Service) {
 	s.keepAgedReleases(svc)
 	svc.trimGoodReleases()
 	svc.passIgnored()
+	svc.rebuildOutdated()
 	s.tidyCanaries(svc)
 	svc.forgetOldRecords()
 	svc.deriveLine()

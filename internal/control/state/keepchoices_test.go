@@ -88,3 +88,14 @@ func TestKeepTakesOverTheRolloutOfABuildWhoseBarWasLifted(t *testing.T) {
 		t.Errorf("the bars are %v, and the withdrawn builds %v", l.Svc().Bars, l.Svc().Goal.Withdrawn)
 	}
 }
+
+func TestAfterARestoreHostsGoBackToTheirFallbackWithoutAnyStore(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	kept(l, restoredAfter(l, func() {
+		l.Must(abortOrder(opened(l, "v2")))
+		shipped(l, "v3")
+	}))
+	inNoStore(l, "v1")
+	undoStable(l)
+}

@@ -307,7 +307,7 @@ func (s *State) forgetWhatHostsRun(svc *Service, cmd *api.Command, last *api.Goa
 }
 
 // barWithdrawn bars the builds that the last goal lists as withdrawn. It returns the newest that was not barred already, or is empty.
-func (s *State) barWithdrawn(svc *Service, last *api.Goal, decided *api.Stamp) (newest string) {
+func (s *State) barWithdrawn(svc *Service, last *api.Goal, decided *api.Stamp) (latest string) {
 	const why = "withdrawn before the controllers lost its record"
 	for _, build := range last.GetWithdrawn() {
 		if slices.Contains(svc.Withdrawn, build) {
@@ -320,10 +320,10 @@ func (s *State) barWithdrawn(svc *Service, last *api.Goal, decided *api.Stamp) (
 		if svc.Running().GetRelease().GetBuild() == build {
 			s.endRolledBack(svc, decided, api.Cause_CAUSE_OVERTAKEN, "its build was "+why)
 		}
-		newest = build
+		latest = build
 		s.bar(svc, &api.Release{Build: build}, &api.Bar{Cause: api.Cause_CAUSE_OPERATOR, Reason: why})
 	}
-	return newest
+	return latest
 }
 
 // recallLost treats the hosts that are to leave a release of the last goal as a rollback does, so that they take their turns.

@@ -21,3 +21,28 @@ func TestAWaitingCommitIsBuiltAgainUnderNewCommands(t *testing.T) {
 		}
 	}
 }
+
+func addCheck(src *api.Source) { src.VerifyCommand = "./check" }
+
+func TestACommitThatWasRollingOutUnderOldCommandsIsBuiltAgainIfThatEnds(t *testing.T) {
+	l := New(t, 3, nil)
+	l.Merge("out")
+	l.Built("out")
+	running := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: 1}}}).Rollout
+	editSource(l, addCheck)
+	if l.Must(abortOrder(running)); l.Svc().CommitByID("out").Build != "" {
+		t.Error("it keeps its build")
+	}
+	if l.Built("out"); l.Svc().CommitByID("out").Build == "" {
+		t.Error("its new build does not count")
+	}
+}
+
+func TestAHoldCoversABuildFromBeforeNewCommands(t *testing.T) {
+	l := New(t, 3, nil)
+	l.Merge("held")
+	l.Built("held")
+	l.Must(holdOrder("held"))
+	editSource(l, addCheck)
+	rejected(l, Start("held"), "hold")
+}

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -149,7 +150,7 @@ func (s *State) checkBarsNothingUnseen(svc *Service, bad *api.Rollout, f fault) 
 // checkBroughtItsBuild refuses to bar the build of a success that only a goal has shown, if a lost release may have brought that build before it.
 func (svc *Service) checkBroughtItsBuild(f fault) error {
 	r := svc.Rollout(f.origin.Rollout)
-	lost := r.GetOrderedBy() == byUnknown && r.Reason == afterLostReleases
+	lost := r.GetOrderedBy() == byUnknown && strings.Contains(r.Reason, afterLostReleases)
 	if !lost || !f.newBuild || f.before == nil || f.origin.Sequence == f.before.Sequence+1 || proto.Equal(f.origin.Run, f.before.Run) {
 		return nil
 	}

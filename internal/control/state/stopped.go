@@ -91,12 +91,25 @@ func (svc *Service) correctedDuringSoak(stage int, release *api.Release) bool {
 		}
 		differing := fleet.ChangedSettings(release.Run, later.Run)
 		for _, key := range fleet.ChangedSettings(r.Previous.Run, r.Release.Run) {
-			if slices.Contains(brought, key) && slices.Contains(differing, key) {
+			if slices.Contains(brought, key) && slices.Contains(differing, key) && !svc.hadThirdValue(stage, release, key) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// hadThirdValue reports whether a setting has had another value between that of a stage's stable release and that of a waiting one.
+// It may then change more often than the soak lasts, as a secret can, and must not keep the gate shut for ever.
+func (svc *Service) hadThirdValue(stage int, release *api.Release, key string) bool {
+	stable := svc.StableIn(stage)
+	return slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
+		differsFrom := func(other *api.Release) bool {
+			return slices.Contains(fleet.ChangedSettings(other.Run, r.Release.Run), key)
+		}
+		between := stable.Sequence < r.Release.Sequence && r.Release.Sequence < release.Sequence
+		return between && int(r.StageIndex) == stage-1 && !isUndone(r) && differsFrom(stable) && differsFrom(release)
+	})
 }
 
 // PassesFreeze reports whether a release was shipped despite every reason for the present freeze, and so may go on through the stages.

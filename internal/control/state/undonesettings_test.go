@@ -70,3 +70,16 @@ func TestAValueThatIsCorrectedDuringItsSoakStaysAtItsGate(t *testing.T) {
 		}
 	}
 }
+
+func TestASecretThatIsRotatedMoreOftenThanTheSoakDoesNotShutTheGate(t *testing.T) {
+	l := withPasswords(t)
+	inStages(l, 2)
+	if err := applyChanged(l, func(spec *api.Service) { spec.Stages[1].SoakMs = (2 * time.Hour).Milliseconds() }); err != nil {
+		t.Fatal(err)
+	}
+	for _, value := range []string{"first", "second", "third"} {
+		rotated(l, value)
+		l.Time += time.Hour
+	}
+	entered(l, 1, l.Svc().Stages[1].Waiting[1].Release.Sequence)
+}

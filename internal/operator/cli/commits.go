@@ -125,7 +125,7 @@ func (a *app) unreadBranch(ctx context.Context, found *api.GetCommitResponse, si
 	}
 	for _, s := range list.Services {
 		src := s.Service.GetSource()
-		if src == nil || having[s.Service.Name] || s.BranchReadMsAgo != nil && fleet.Millis(*s.BranchReadMsAgo)+branchLag < waited {
+		if src == nil || having[s.Service.Name] || s.BranchUnreadable || s.BranchReadMsAgo != nil && fleet.Millis(*s.BranchReadMsAgo)+branchLag < waited {
 			continue
 		}
 		if slices.ContainsFunc(list.Services, func(other *api.GetServiceResponse) bool {

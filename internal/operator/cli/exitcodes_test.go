@@ -42,6 +42,8 @@ func TestTheWaitForAHeldCommitEndsOnlyIfItIsTheCulprit(t *testing.T) {
 type twoBranches struct {
 	apiconnect.ControlClient
 	lists int
+	// gone says that a builder has found no such branch.
+	gone bool
 }
 
 func (b *twoBranches) GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error) {
@@ -54,7 +56,7 @@ func (b *twoBranches) GetCommit(context.Context, *api.GetCommitRequest) (*api.Ge
 func (b *twoBranches) ListServices(context.Context, *api.ListServicesRequest) (*api.ListServicesResponse, error) {
 	b.lists++
 	following := func(name, branch string) *api.GetServiceResponse {
-		return &api.GetServiceResponse{Service: &api.Service{Name: name, Source: &api.Source{Repository: "/origin", Branch: branch}}}
+		return &api.GetServiceResponse{Service: &api.Service{Name: name, Source: &api.Source{Repository: "/origin", Branch: branch}}, BranchUnreadable: b.gone}
 	}
 	return &api.ListServicesResponse{Services: []*api.GetServiceResponse{following("staging", "main"), following("web", "production")}}, nil
 }
@@ -64,6 +66,10 @@ func TestTheWaitForACommitLastsUntilEveryBranchHasBeenRead(t *testing.T) {
 	err := a.awaitCommit(t.Context(), &api.GetCommitRequest{}, time.Hour)
 	if exit, ok := errors.AsType[*exitError](err); !ok || exit.code != ExitRolledBack {
 		t.Errorf("the wait ends with %v", err)
+	}
+	a.client.ControlClient = &twoBranches{gone: true}
+	if err := a.awaitCommit(t.Context(), &api.GetCommitRequest{}, time.Hour); err != nil {
+		t.Errorf("with the other branch deleted, it ends with %v", err)
 	}
 }
 

@@ -77,8 +77,11 @@ func (a *app) recordLostUpgrades(ctx context.Context, goals *goalcall.Client, ke
 	if _, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: fleet.AgentService}); connect.CodeOf(err) != connect.CodeNotFound {
 		return err
 	}
-	if goals.Ask(ctx, fleet.AgentService, a.id.Servers(api.Role_ROLE_RELAY)).Newest == nil {
+	signed, goal := goals.Ask(ctx, fleet.AgentService, a.id.Servers(api.Role_ROLE_RELAY)).Newest, &api.Goal{}
+	if signed == nil {
 		return nil
+	} else if err := a.id.Open(signed, goal); err != nil || goal.Deleted {
+		return err
 	}
 	_, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: partKey(key, "+agents"), Service: fleet.AgentSpec(upgradeWaves, upgradeBake)})
 	a.preparations = a.client.CarriedOut()
