@@ -1656,7 +1656,7 @@ type Service struct {
 	Run    *Run      `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
 	Hosts  *Selector `protobuf:"bytes,4,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	Policy *Policy   `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
-	// The URLs that get a webhook for every ending and withdrawal.
+	// The URLs that get a webhook for every ending and withdrawal, within the bounds of docs/API.md.
 	Notify []string `protobuf:"bytes,6,rep,name=notify,proto3" json:"notify,omitempty"`
 	// The order in which parts of the fleet get each release. Empty for a service that rolls out everywhere at once.
 	Stages []*RolloutStage `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`

@@ -4539,7 +4539,7 @@ func (x *Notice) GetFleetMs() int64 {
 	return 0
 }
 
-// Forbids running a build. It records a rollout's verdict, an operator's rollback or a trial's conviction.
+// Forbids running a build. It records a rollout's verdict or an operator's rollback.
 type Bar struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Build  string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`

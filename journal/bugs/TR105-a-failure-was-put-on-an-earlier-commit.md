@@ -1,6 +1,6 @@
 # TR105. The failure of an ignored commit was put on an earlier one
 
-**Found by** a tester (a model), in "train-fixes-2".
+**Found by** a tester (a model), by reading. It was mended before its script ran.
 
 **How it showed.** CI built every commit. One of documents failed, and the sound commit before it, which was still being built, was shown as failed.
 

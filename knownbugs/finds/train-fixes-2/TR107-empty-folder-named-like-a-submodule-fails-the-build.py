@@ -1,0 +1,16 @@
+"""A build makes the empty folder out/var/data, and never opens the submodule `data`. Its sound commit fails.
+Right: it ships, as in the control, whose submodule is called `samples`."""
+from trainlib import *
+
+
+def scenario():
+    begin(build='cp -r app out; mkdir -p out/var/data')
+    name = 'samples' if CONTROL else 'data'
+    os.mkdir('src/' + name)
+    git('update-index', '--add', '--cacheinfo', f'160000,{"1" * 40},{name}')
+    added = reaches(land('add samples for tests', samples=1), 'live', 'failed', 'held')
+    tell(added)
+    return stage(added) != 'live'
+
+
+main(scenario)
