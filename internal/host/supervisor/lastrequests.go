@@ -53,13 +53,7 @@ func keepOnlyConnections(kept []int) {
 	if err != nil || unlisted != nil {
 		os.Exit(0)
 	}
-	// The agent calls again as soon as its connection ends, and must not be accepted here. So the listeners go first.
-	listeners := slices.DeleteFunc(slices.Clone(fds), func(entry os.DirEntry) bool {
-		fd, _ := strconv.Atoi(entry.Name())
-		listens, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ACCEPTCONN)
-		return err != nil || listens == 0
-	})
-	for _, entry := range append(listeners, fds...) {
+	for _, entry := range fds {
 		fd, _ := strconv.Atoi(entry.Name())
 		name, _ := os.Readlink("/proc/self/fd/" + entry.Name())
 		var file unix.Stat_t
