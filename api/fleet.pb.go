@@ -4100,9 +4100,12 @@ type Goal struct {
 	RecentBars      []byte `protobuf:"bytes,5800,opt,name=recent_bars,json=recentBars,proto3" json:"recent_bars,omitempty"`
 	RecentSuccesses []byte `protobuf:"bytes,5801,opt,name=recent_successes,json=recentSuccesses,proto3" json:"recent_successes,omitempty"`
 	// Likewise, what operators have stopped.
-	Stops         *Stops `protobuf:"bytes,6400,opt,name=stops,proto3" json:"stops,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stops *Stops `protobuf:"bytes,6400,opt,name=stops,proto3" json:"stops,omitempty"`
+	// Likewise, the policy of the running rollout. It has no comparisons, and so no address or command: there is only a digest of those.
+	RunningPolicy      *Policy `protobuf:"bytes,5900,opt,name=running_policy,json=runningPolicy,proto3" json:"running_policy,omitempty"`
+	RunningComparisons []byte  `protobuf:"bytes,5901,opt,name=running_comparisons,json=runningComparisons,proto3" json:"running_comparisons,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Goal) Reset() {
@@ -4294,6 +4297,20 @@ func (x *Goal) GetRecentSuccesses() []byte {
 func (x *Goal) GetStops() *Stops {
 	if x != nil {
 		return x.Stops
+	}
+	return nil
+}
+
+func (x *Goal) GetRunningPolicy() *Policy {
+	if x != nil {
+		return x.RunningPolicy
+	}
+	return nil
+}
+
+func (x *Goal) GetRunningComparisons() []byte {
+	if x != nil {
+		return x.RunningComparisons
 	}
 	return nil
 }
@@ -7379,7 +7396,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
 	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
 	"\tfor_group\x18d \x01(\bR\bforGroup\x12\x16\n" +
-	"\x06stored\x18e \x01(\bR\x06stored\"\x9a\b\n" +
+	"\x06stored\x18e \x01(\bR\x06stored\"\x8a\t\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -7406,7 +7423,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\vrecent_bars\x18\xa8- \x01(\fR\n" +
 	"recentBars\x12*\n" +
 	"\x10recent_successes\x18\xa9- \x01(\fR\x0frecentSuccesses\x12*\n" +
-	"\x05stops\x18\x802 \x01(\v2\x13.fleetwave.v1.StopsR\x05stops\x1aA\n" +
+	"\x05stops\x18\x802 \x01(\v2\x13.fleetwave.v1.StopsR\x05stops\x12<\n" +
+	"\x0erunning_policy\x18\x8c. \x01(\v2\x14.fleetwave.v1.PolicyR\rrunningPolicy\x120\n" +
+	"\x13running_comparisons\x18\x8d. \x01(\fR\x12runningComparisons\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Q\n" +
@@ -7916,79 +7935,80 @@ var file_fleet_proto_depIdxs = []int32{
 	29,  // 62: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
 	42,  // 63: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
 	49,  // 64: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	46,  // 65: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	46,  // 66: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	47,  // 67: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	51,  // 68: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	46,  // 69: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	46,  // 70: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	46,  // 71: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	46,  // 72: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	37,  // 73: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	14,  // 74: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	54,  // 75: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	55,  // 76: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	59,  // 77: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	14,  // 78: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	14,  // 79: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 80: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 81: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	14,  // 82: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	14,  // 83: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	58,  // 84: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	8,   // 85: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	14,  // 86: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	14,  // 87: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	53,  // 88: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	41,  // 89: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	63,  // 90: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	63,  // 91: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	56,  // 92: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	14,  // 93: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	14,  // 94: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	14,  // 95: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	61,  // 96: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	9,   // 97: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	14,  // 98: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	14,  // 99: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	14,  // 100: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	14,  // 101: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	60,  // 102: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	62,  // 103: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	63,  // 104: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	14,  // 105: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	41,  // 106: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	65,  // 107: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	67,  // 108: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	68,  // 109: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	62,  // 110: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	14,  // 111: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	14,  // 112: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	14,  // 113: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	66,  // 114: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	66,  // 115: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	66,  // 116: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	81,  // 117: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	81,  // 118: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	14,  // 119: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	14,  // 120: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	14,  // 121: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	10,  // 122: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	11,  // 123: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	12,  // 124: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	14,  // 125: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 126: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	33,  // 127: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	30,  // 128: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	33,  // 129: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	36,  // 130: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	64,  // 131: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	7,   // 132: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	133, // [133:133] is the sub-list for method output_type
-	133, // [133:133] is the sub-list for method input_type
-	133, // [133:133] is the sub-list for extension type_name
-	133, // [133:133] is the sub-list for extension extendee
-	0,   // [0:133] is the sub-list for field type_name
+	37,  // 65: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	46,  // 66: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	46,  // 67: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	47,  // 68: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	51,  // 69: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	46,  // 70: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	46,  // 71: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	46,  // 72: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	46,  // 73: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	37,  // 74: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	14,  // 75: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	54,  // 76: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	55,  // 77: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	59,  // 78: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	14,  // 79: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	14,  // 80: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 81: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 82: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	14,  // 83: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	14,  // 84: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	58,  // 85: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	8,   // 86: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	14,  // 87: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	14,  // 88: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	53,  // 89: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	41,  // 90: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	63,  // 91: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	63,  // 92: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	56,  // 93: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	14,  // 94: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	14,  // 95: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	14,  // 96: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	61,  // 97: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	9,   // 98: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	14,  // 99: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	14,  // 100: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	14,  // 101: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	14,  // 102: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	60,  // 103: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	62,  // 104: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	63,  // 105: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	14,  // 106: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	41,  // 107: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	65,  // 108: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	67,  // 109: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	68,  // 110: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	62,  // 111: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	14,  // 112: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	14,  // 113: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	14,  // 114: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	66,  // 115: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	66,  // 116: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	66,  // 117: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	81,  // 118: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	81,  // 119: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	14,  // 120: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	14,  // 121: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	14,  // 122: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	10,  // 123: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	11,  // 124: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	12,  // 125: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	14,  // 126: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 127: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	33,  // 128: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	30,  // 129: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	33,  // 130: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	36,  // 131: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	64,  // 132: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	7,   // 133: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	134, // [134:134] is the sub-list for method output_type
+	134, // [134:134] is the sub-list for method input_type
+	134, // [134:134] is the sub-list for extension type_name
+	134, // [134:134] is the sub-list for extension extendee
+	0,   // [0:134] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }

@@ -1908,7 +1908,9 @@ type Aggregate struct {
 	// Summed over hosts, by build and region.
 	Flows []*Flow `protobuf:"bytes,4,rep,name=flows,proto3" json:"flows,omitempty"`
 	// The epoch of the relay's goal of the service.
-	GoalEpoch     uint64 `protobuf:"varint,580,opt,name=goal_epoch,json=goalEpoch,proto3" json:"goal_epoch,omitempty"`
+	GoalEpoch uint64 `protobuf:"varint,580,opt,name=goal_epoch,json=goalEpoch,proto3" json:"goal_epoch,omitempty"`
+	// That goal says that the service has been deleted.
+	GoalDeleted   bool `protobuf:"varint,5900,opt,name=goal_deleted,json=goalDeleted,proto3" json:"goal_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1976,6 +1978,13 @@ func (x *Aggregate) GetGoalEpoch() uint64 {
 		return x.GoalEpoch
 	}
 	return 0
+}
+
+func (x *Aggregate) GetGoalDeleted() bool {
+	if x != nil {
+		return x.GoalDeleted
+	}
+	return false
 }
 
 type FactSet struct {
@@ -2621,14 +2630,15 @@ const file_link_proto_rawDesc = "" +
 	"\x16hosts_by_failure_score\x18\x04 \x03(\rR\x13hostsByFailureScore\x123\n" +
 	"\x16hosts_by_latency_score\x18\x05 \x03(\rR\x13hostsByLatencyScore\x123\n" +
 	"\x16hosts_by_least_failing\x18\x06 \x03(\rR\x13hostsByLeastFailing\x121\n" +
-	"\x15hosts_by_most_failing\x18\a \x03(\rR\x12hostsByMostFailing\"\x9c\x02\n" +
+	"\x15hosts_by_most_failing\x18\a \x03(\rR\x12hostsByMostFailing\"\xc0\x02\n" +
 	"\tAggregate\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12+\n" +
 	"\x05facts\x18\x02 \x03(\v2\x15.fleetwave.v1.FactSetR\x05facts\x12A\n" +
 	"\btroubles\x18\x03 \x03(\v2%.fleetwave.v1.Aggregate.TroublesEntryR\btroubles\x12(\n" +
 	"\x05flows\x18\x04 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\x12\x1e\n" +
 	"\n" +
-	"goal_epoch\x18\xc4\x04 \x01(\x04R\tgoalEpoch\x1a;\n" +
+	"goal_epoch\x18\xc4\x04 \x01(\x04R\tgoalEpoch\x12\"\n" +
+	"\fgoal_deleted\x18\x8c. \x01(\bR\vgoalDeleted\x1a;\n" +
 	"\rTroublesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"G\n" +
