@@ -187,7 +187,9 @@ type HostToRelay struct {
 	// The last report on this connection is still true.
 	Repeat bool `protobuf:"varint,4,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// Sent only together with a report or a repeat, for the services whose goals ask for it.
-	Traffic       []*HostTraffic `protobuf:"bytes,70,rep,name=traffic,proto3" json:"traffic,omitempty"`
+	Traffic []*HostTraffic `protobuf:"bytes,70,rep,name=traffic,proto3" json:"traffic,omitempty"`
+	// The agent finds programs' folders even if its own data folder has been emptied. This is set with each report and each ask.
+	FindsFolders  bool `protobuf:"varint,8600,opt,name=finds_folders,json=findsFolders,proto3" json:"finds_folders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +257,13 @@ func (x *HostToRelay) GetTraffic() []*HostTraffic {
 		return x.Traffic
 	}
 	return nil
+}
+
+func (x *HostToRelay) GetFindsFolders() bool {
+	if x != nil {
+		return x.FindsFolders
+	}
+	return false
 }
 
 // The requests that one service has had on a host.
@@ -2449,13 +2458,14 @@ var File_link_proto protoreflect.FileDescriptor
 const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"link.proto\x12\ffleetwave.v1\x1a\vfleet.proto\x1a\rcontrol.proto\x1a\vswarm.proto\"\xd8\x01\n" +
+	"link.proto\x12\ffleetwave.v1\x1a\vfleet.proto\x1a\rcontrol.proto\x1a\vswarm.proto\"\xfe\x01\n" +
 	"\vHostToRelay\x12,\n" +
 	"\x06report\x18\x01 \x01(\v2\x14.fleetwave.v1.ReportR\x06report\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x11.fleetwave.v1.AskR\x03ask\x12)\n" +
 	"\x05proof\x18\x03 \x01(\v2\x13.fleetwave.v1.ProofR\x05proof\x12\x16\n" +
 	"\x06repeat\x18\x04 \x01(\bR\x06repeat\x123\n" +
-	"\atraffic\x18F \x03(\v2\x19.fleetwave.v1.HostTrafficR\atraffic\"\xbf\x01\n" +
+	"\atraffic\x18F \x03(\v2\x19.fleetwave.v1.HostTrafficR\atraffic\x12$\n" +
+	"\rfinds_folders\x18\x98C \x01(\bR\ffindsFolders\"\xbf\x01\n" +
 	"\vHostTraffic\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +

@@ -4,7 +4,7 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 
 | Bug | What remains |
 |---|---|
-| OP20 | An installed agent of 0.3.0 starts a program on empty folders once. |
+| OP20 | After an emptied `--data`, an installed agent of 0.3.0 starts programs on empty folders if it then fails to upgrade itself. |
 | K1 | systemd still forces a reboot after 30 minutes. |
 | K9 | A dropped tip that was never live returns if every builder sees it for 30 s. |
 | K11 | A command that breaks with an exit status from 2 to 125 counts as having no data. |

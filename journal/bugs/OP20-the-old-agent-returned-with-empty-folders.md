@@ -14,3 +14,17 @@
 
 **Two more ways were weighed, and not built.** Relays could withhold goals from a host whose agent is older than the rolled-out one. But a new host looks just the same, and so does one that cannot be upgraded, which would then never serve.
 Or the new agent could make the identity unreadable to 0.3.0 once `--data` is empty. That takes all of the host's services down until somebody installs the package there, since not even an upgrade would reach it.
+
+## The relays make it upgrade first
+
+The objection to the first of these was too quick. A new host may as well upgrade first, and one that cannot be upgraded says so.
+
+**Fix.** An agent that has forgotten everything starts nothing without a permit. So a relay withholds a service's permits from an agent that does not say `finds_folders`, until that runs the agent which it is assigned.
+It does not if the host remembers a start of that service, if it reports that the upgrade has failed, or if some host there shows that the assigned agent is an old one too.
+Withholding goals was rejected: they go out before a host has said anything, and a launcher never does. After 2 s the host asks the other regions' relays, on connections without a report, so the mark is in each ask too.
+
+**Cost.** A host with the package of 0.3.0 starts its first programs some seconds later. An old agent gets no permit over a spare connection from a relay at which only new agents run its assigned release.
+
+**What is left.** If the upgrade fails on a host where it has worked before, the old agent starts programs as it did.
+
+**Test.** `TestAnAgentThatMayMissFoldersUpgradesItselfBeforeItsFirstStart` in internal/relay/aggregate, and the tester's script in both of its cases.

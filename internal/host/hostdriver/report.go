@@ -50,7 +50,7 @@ func (a *Agent) report(now time.Duration) (wake time.Duration) {
 		for _, service := range services {
 			report.Services = append(report.Services, a.withFlows(service))
 		}
-		a.send(&api.HostToRelay{Report: report, Traffic: a.traffic()})
+		a.send(&api.HostToRelay{Report: report, Traffic: a.traffic(), FindsFolders: true})
 	}
 	return r.sentAt + gap
 }

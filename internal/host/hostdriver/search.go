@@ -94,7 +94,7 @@ func (a *Agent) ask(ask *api.Ask) {
 	if a.Tracer != nil {
 		a.Tracer.Asked(ask)
 	}
-	m := &api.HostToRelay{Ask: ask}
+	m := &api.HostToRelay{Ask: ask, FindsFolders: true}
 	a.send(m)
 	for _, c := range a.search.spares {
 		if !c.usable {

@@ -19,11 +19,12 @@ type Host struct {
 	gone  bool      // the connection has been removed
 	woken bool      // it has been listed for Woken, and ToHost has not yet returned nil
 
-	tooOld     bool // its agent is of a version that is no longer served
-	newest     *api.Report
-	report     *api.Report // the report that is counted: newest, or nil once that has expired
-	reportedAt time.Duration
-	parts      []*part
+	tooOld       bool // its agent is of a version that is no longer served
+	findsFolders bool // see api.HostToRelay
+	newest       *api.Report
+	report       *api.Report // the report that is counted: newest, or nil once that has expired
+	reportedAt   time.Duration
+	parts        []*part
 
 	needsAck       bool          // the latest report is owed an acknowledgement
 	noAckUntil     time.Duration // reports that arrive before this need no acknowledgement
@@ -144,6 +145,7 @@ func (r *Relay) FromHost(now time.Duration, h *Host, m *api.HostToRelay) error {
 	if err := r.Admit(h.node); err != nil {
 		return err
 	}
+	h.findsFolders = h.findsFolders || m.FindsFolders
 	if err := r.takeReport(now, h, m); err != nil {
 		return err
 	}
@@ -177,6 +179,7 @@ func (r *Relay) takeReport(now time.Duration, h *Host, m *api.HostToRelay) error
 			h.tooOld = isFromOldAgent(m.Report)
 			r.noteRun(now, h, m.Report)
 		}
+		r.explainUpgradeFirst(h, m.Report)
 		h.strikeUnserved(m.Report)
 		if m.Report.Number > h.newest.GetNumber() || h.newest.GetNumber() == 0 {
 			h.newest, h.reportedAt = m.Report, now

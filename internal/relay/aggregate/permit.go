@@ -157,7 +157,8 @@ func (r *Relay) issuePermits() {
 			return false
 		}
 		for i, a := range b.asks {
-			if !a.host.isServed(a.service) { // An ask can come before the report that gives the agent's version.
+			// An ask can come before the report that gives the agent's version.
+			if !a.host.isServed(a.service) || r.upgradesFirst(a.host, a.host.newest, a.service) {
 				a.host.asks--
 				continue
 			}
