@@ -38,7 +38,7 @@ func (p *progress) attest() decision {
 		return p.newChallenge()
 	}
 
-	proven, age := roaring.And(a.proven, p.healthy), p.now()-a.issued
+	proven, age := roaring.AndNot(roaring.And(a.proven, p.healthy), p.copied), p.now()-a.issued
 	enough, allAnswered := count(proven) >= state.Needed(p.Rollout), roaring.AndNot(p.healthy, a.answered).IsEmpty()
 	switch {
 	case enough && (allAnswered || age >= attestationGrace):

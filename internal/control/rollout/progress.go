@@ -34,6 +34,8 @@ type progress struct {
 	// tried are the hosts that have been healthy on the release, or have failed on it.
 	tried    *roaring.Bitmap
 	evidence evidence
+	// copied are the hosts whose identity several machines have been seen to use.
+	copied *roaring.Bitmap
 
 	// fetched means that enough hosts for a success have held the build at some point.
 	fetched bool
@@ -69,6 +71,7 @@ type progress struct {
 func newProgress(t *term, svc *state.Service, r *api.Rollout) *progress {
 	p := &progress{
 		bake: newBake(t, r.Service, r.Release, cmp.Or(svc.PolicyWithLogins, r.Policy)), Rollout: r, tried: roaring.New(), evidence: newEvidence(),
+		copied:     roaring.New(),
 		firstHost:  firstHost{startedAt: map[uint32]time.Duration{}, lastFailure: map[uint32]time.Duration{}},
 		accusation: accusation{startedAt: map[string]*roaring.Bitmap{}},
 	}
@@ -98,6 +101,7 @@ func (p *progress) observe(svc *state.Service) {
 	p.fetched = p.fetched || count(p.holding) >= state.Needed(p.Rollout)
 
 	p.gatherEvidence()
+	p.noteCopies()
 	p.noteWitnesses()
 	p.watchControl()
 	p.timeFirstHost()
@@ -114,6 +118,11 @@ func (p *progress) decide(waitingFor string) decision {
 	if p.accusation.unprovenSince != 0 {
 		d := p.waitForProofs()
 		d.challenges = append(d.challenges, challenges...)
+		return d
+	}
+	if p.copiesPreventSuccess() {
+		d := p.waitForCopies()
+		d.wait.ends, d.challenges = state.GiveUpAt(p.Rollout), challenges
 		return d
 	}
 	d := p.nextWaveStep()
@@ -217,6 +226,8 @@ func (p *progress) fail(cause api.Cause, reason string) {
 // whyNotHealthy explains one host that is not healthy on the release, or has not proved that it is.
 func (p *progress) whyNotHealthy(host uint32) string {
 	switch message := p.reports.hostError(p.Service, host); {
+	case p.copied.Contains(host):
+		return "several machines run under its identity"
 	case !p.present.Contains(host) && p.started.Contains(host):
 		return "fell silent after starting the build"
 	case !p.present.Contains(host):
