@@ -20,6 +20,8 @@ import (
 // finishRequestsBeside starts the successor, and returns when the clients have left, or have had one drain. Those that have stayed for one
 // already are not waited for. The caller holds mu, and then exits.
 func (s *supervisor) finishRequestsBeside(successor *exec.Cmd, binary *os.File, ports map[int]bool, stayed map[uint64]int) {
+	// An agent that has been accepted by now loses its connection below.
+	s.gaveWay.Store(true)
 	for _, front := range s.fronts {
 		front.TakeNoMoreRequests()
 	}

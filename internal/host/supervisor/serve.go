@@ -162,6 +162,10 @@ func (s *supervisor) acceptAgents(listener *net.UnixListener) {
 			time.Sleep(acceptPause)
 			continue
 		}
+		if s.gaveWay.Load() {
+			conn.Close() // This process would never answer. The agent dials again, and reaches the successor.
+			return
+		}
 		if peer, err := peerOf(conn); err != nil || (peer.Uid != 0 && int(peer.Uid) != os.Geteuid()) {
 			conn.Close()
 			continue

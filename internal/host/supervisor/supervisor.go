@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -54,6 +55,8 @@ type supervisor struct {
 	// listener is the one that this process has inherited, and handingOver is held during an attempt to pass that on.
 	listener    *net.UnixListener
 	handingOver sync.Mutex
+	// gaveWay is set once this process only finishes its last requests.
+	gaveWay atomic.Bool
 
 	// mu guards the fields below, and every program's status. Nothing that can wait for a disk or a peer is done under
 	// it.
