@@ -36,6 +36,14 @@ func HasOwnHome(run *api.Run) bool {
 	return run.GetUser() == "" && run.GetRuntime() != api.Run_RUNTIME_CONTAINER
 }
 
+// HasHome reports whether the files in a program's home may be its data: it has its own, or that of a run.user other than root.
+func HasHome(run *api.Run) bool {
+	return run.GetUser() != "root" && run.GetRuntime() != api.Run_RUNTIME_CONTAINER
+}
+
+// HaveOneHome reports whether two programs of a service have a home, and the same.
+func HaveOneHome(a, b *api.Run) bool { return HasHome(a) && HasHome(b) && a.GetUser() == b.GetUser() }
+
 // sharesData reports whether the old and the new program would write to the same files at once.
 func sharesData(run *api.Run) bool {
 	return KeepsData(run) && run.Replace == api.Run_REPLACE_START_FIRST
@@ -75,7 +83,7 @@ func DrainFor(p *api.Program) *api.Drain { return cmp.Or(p.GetNewerDrain(), Drai
 
 // dropIdleMarks clears the marks that make no difference, so that stating such a default changes no release.
 func dropIdleMarks(s *api.Service) {
-	mayHaveData := KeepsData(s.Run) || HasOwnHome(s.Run)
+	mayHaveData := KeepsData(s.Run) || HasHome(s.Run)
 	s.StartFirstStated = s.StartFirstStated && s.Run.Replace == api.Run_REPLACE_START_FIRST && mayHaveData
 	s.Run.StopSignalStated = s.Run.StopSignalStated && s.Run.Runtime == api.Run_RUNTIME_CONTAINER && s.Run.StopSignal == "SIGTERM"
 	s.Run.DrainStated = s.Run.DrainStated && mayHaveData && Millis(s.Run.DrainMs) == DefaultDrain

@@ -50,7 +50,7 @@ func TestStatingWhatWasAlreadySoKeepsAReleasesID(t *testing.T) {
 	for _, pair := range [][2]*api.Service{
 		{filledIn(&api.Run{Data: "db"}, false), filledIn(&api.Run{Data: "db"}, true)},
 		{filledIn(&api.Run{}, false), filledIn(&api.Run{}, true)},
-		{filledIn(&api.Run{User: "www"}, false), filledIn(&api.Run{User: "www", DrainMs: 30_000, DrainStated: true}, true)},
+		{filledIn(&api.Run{User: "root"}, false), filledIn(&api.Run{User: "root", DrainMs: 30_000, DrainStated: true}, true)},
 		{filledIn(&api.Run{Data: "db", DrainMs: 9000}, false), filledIn(&api.Run{Data: "db", DrainMs: 9000, DrainStated: true}, false)},
 	} {
 		if ReleaseID("b", pair[0].Run) != ReleaseID("b", pair[1].Run) {

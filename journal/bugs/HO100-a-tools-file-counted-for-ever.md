@@ -11,3 +11,7 @@
 **Cost.** On an upgraded host such a program is waited for until its file states `drain`.
 
 **Test.** `TestAToolsFileIsKnownForOneAfterTheDataFolderWasEmptied` in internal/host/volume.
+
+**Later** such a home gets its note from a whole run: if a start has written all of its hidden files, and neither the clients nor an orderly stop have changed any. That is the evidence on which a new home is noted.
+Every home that begins under this version has a note, so none of those is judged again. A file that no start rewrites still counts: it looks just like the dump of a store that saves only after a write.
+The test is `TestAWholeRunShowsTheSetUpOnlyOfAHomeFromAnEarlierVersion`.

@@ -50,6 +50,11 @@ func (l *loop) searchFolders(service string, find reconcile.FindFolders) (volume
 			return volume.Folders{}, err
 		}
 	}
+	if find.Follows != nil {
+		if err := l.Volumes.CheckHomeFollows(service, find.Follows.GetRun(), find.Release.GetRun()); err != nil {
+			return volume.Folders{}, err
+		}
+	}
 	return l.Volumes.Find(service, find.Release.GetRun(), find.Idle)
 }
 

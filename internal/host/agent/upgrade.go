@@ -342,23 +342,34 @@ func (u *upgrader) switchTo(p *agentProgram, permitEnds time.Duration) {
 		return
 	}
 
-	handover, record := launcher.Handover{To: p.agent(), PermitEnds: permitEnds}, u.record
+	record, handover := u.switchOf(p)
+	handover.PermitEnds = permitEnds
 	var err error
-	if i := slices.IndexFunc(record.Confirmed, p.is); i >= 0 {
-		// Going back needs no trial, and a full disk must not prevent it.
-		u.writeOrWarn(launcher.Record{Confirmed: record.Confirmed[i:]})
+	if handover.ProveWithin == 0 {
+		u.writeOrWarn(record) // A full disk must not prevent going back.
 	} else {
-		handover.ProveWithin, record.OnTrial = proveWithin, &handover.To
-		if record.Tried != p.binary.SHA256 {
-			record.Tried, record.Tries = p.binary.SHA256, 0
-		}
-		record.Tries++
 		err = u.write(record)
 	}
 	if err == nil {
 		err = u.handOver(handover)
 	}
 	p.fail(api.Program_FAULT_HOST, "was not started: "+err.Error())
+}
+
+// switchOf returns what to record before handing over to another binary, and how to hand over. Going back needs no trial.
+func (u *upgrader) switchOf(p *agentProgram) (launcher.Record, launcher.Handover) {
+	handover, record := launcher.Handover{To: p.agent()}, u.record
+	if i := slices.IndexFunc(record.Confirmed, p.is); i >= 0 && (u.goal == nil || !isWithdrawn(p.Release, u.goal)) {
+		return launcher.Record{Confirmed: record.Confirmed[i:]}, handover
+	}
+	// An earlier agent that is rolled out again may be barred this time, so no reboot may start it.
+	record.Confirmed = slices.DeleteFunc(slices.Clone(record.Confirmed), p.is)
+	handover.ProveWithin, record.OnTrial = proveWithin, &handover.To
+	if record.Tried != p.binary.SHA256 {
+		record.Tried, record.Tries = p.binary.SHA256, 0
+	}
+	record.Tries++
+	return record, handover
 }
 
 // stop forgets a program. If that is this agent, its rollout has ended before it proved itself, or the service has been deleted.
@@ -398,7 +409,7 @@ func (u *upgrader) confirm() {
 	record.Confirmed = slices.DeleteFunc(slices.Clone(record.Confirmed), func(a launcher.Agent) bool {
 		return isWithdrawn(programOf(a).Release, u.goal)
 	})
-	succeeded := u.self.Release.Id == stable.GetId() || u.self.Release.Id == u.goal.Fallback.GetId()
+	succeeded := u.self.Release.Id == stable.GetId() || u.self.Release.Id == u.goal.Fallback.GetId() && !isWithdrawn(u.self.Release, u.goal)
 	if succeeded && u.self.Phase == api.Program_PHASE_SERVING && !slices.ContainsFunc(record.Confirmed, u.self.is) {
 		record.Confirmed = slices.Insert(record.Confirmed[:min(len(record.Confirmed), keptConfirmed-1)], 0, u.self.agent())
 		u.markConfirmed()

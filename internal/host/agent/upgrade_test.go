@@ -189,3 +189,20 @@ func TestAnAgentThatIsKilledOnItsFirstTrialGetsAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRebootStartsAnEarlierAgentThatIsBeingRolledOutAgain(t *testing.T) {
+	a, b, again := agentOf("a", 1), agentOf("b", 2), agentOf("a", 3)
+	u := beginUpgrader(t, launcher.Record{Confirmed: []launcher.Agent{b, a}}, launcher.Launch{Agent: b}, true)
+	u.goal = &api.Goal{Stable: programOf(b).Release, Fallback: programOf(a).Release}
+	record, handover := u.switchOf(programOf(again))
+	if handover.ProveWithin == 0 {
+		t.Error("it gets no trial")
+	}
+	goal := u.goal
+	u = beginUpgrader(t, record, launcher.Launch{Agent: again, OnTrial: true}, true)
+	u.goal = goal
+	u.switchTo(u.self, 1<<62)
+	if u.confirm(); len(u.record.Confirmed) != 1 || u.record.Confirmed[0].SHA256 != "b" {
+		t.Errorf("a reboot may start %v", u.record.Confirmed)
+	}
+}

@@ -19,6 +19,8 @@ type FindFolders struct {
 	Idle bool
 	// RanHere says that a good release with the same run.data has been started on this host.
 	RanHere bool
+	// Follows is set for a release that has never been started on this host. It is the earlier good one that was started last.
+	Follows *api.Release
 }
 
 // A folderSearch is the latest FindFolders for one release. Those of different releases may overlap, since a disk can hang.
@@ -55,7 +57,11 @@ func (m *Machine) hasFolders(r *api.Release) bool {
 	ranHere := slices.ContainsFunc(m.good(), func(good *api.Release) bool {
 		return m.record(good).GetStarted() && good.Run.GetData() == r.Run.GetData()
 	})
-	m.act(Action{FindFolders: &FindFolders{Release: r, Idle: idle, RanHere: ranHere}, Why: "find the folders of " + name(r)})
+	follows := first(func(good *api.Release) bool { return m.record(good).GetStarted() }, m.good()...)
+	if m.record(r).GetStarted() || includes(m.good(), r) && r.Sequence <= follows.GetSequence() {
+		follows = nil
+	}
+	m.act(Action{FindFolders: &FindFolders{Release: r, Idle: idle, RanHere: ranHere, Follows: follows}, Why: "find the folders of " + name(r)})
 	return m.hasFolders(r) // This asks for a step in case it hangs.
 }
 
@@ -73,7 +79,7 @@ func (m *Machine) reviewFolders() {
 
 // FoundFolders takes the result of a FindFolders.
 func (m *Machine) FoundFolders(now time.Duration, r *api.Release, homeInUse bool, err error) {
-	if fleet.HasOwnHome(r.Run) {
+	if fleet.HasHome(r.Run) {
 		// A successor may make a file as it starts, and remove it when it is stopped for that. It must not be started beside the same program again.
 		user := m.serving().GetId()
 		m.homeInUse, m.homeUser = homeInUse || m.homeInUse && m.homeUser == user, user

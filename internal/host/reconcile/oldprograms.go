@@ -107,7 +107,7 @@ func (m *Machine) awaitsNewSupervisor() bool {
 		return false
 	}
 	// The home is looked into only before a start.
-	if run := p.Release.GetRun(); !fleet.KeepsData(run) && (!fleet.HasOwnHome(run) || !m.homeInUse && m.want != nil) {
+	if run := p.Release.GetRun(); !fleet.KeepsData(run) && (!fleet.HasHome(run) || !m.homeInUse && m.want != nil) {
 		return false
 	}
 	if m.handOver.program != p.Id {

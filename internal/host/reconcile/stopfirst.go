@@ -10,8 +10,7 @@ import (
 // exclusive reports whether programs of the two releases must not run at the same time. It is enough that one says so, or that they
 // would write to the same files although the service's file has not chosen that.
 func (rs *releases) exclusive(a, b *api.Release) bool {
-	both := func(holds func(*api.Run) bool) bool { return a != nil && b != nil && holds(a.Run) && holds(b.Run) }
-	share := both(fleet.KeepsData) || rs.homeInUse && both(fleet.HasOwnHome)
+	share := a != nil && b != nil && (fleet.KeepsData(a.Run) && fleet.KeepsData(b.Run) || rs.homeInUse && fleet.HaveOneHome(a.Run, b.Run))
 	return share && rs.goal.GetForbidsSharing() ||
 		a.GetRun().GetReplace() == api.Run_REPLACE_STOP_FIRST || b.GetRun().GetReplace() == api.Run_REPLACE_STOP_FIRST
 }
@@ -20,7 +19,7 @@ func (rs *releases) exclusive(a, b *api.Release) bool {
 // would then serve without them. So it is stopped, to be started again once the old program has gone.
 func (m *Machine) mayTakeOver(next *api.Program) bool {
 	old := m.serving()
-	if old == nil || !m.goal.GetForbidsSharing() || !fleet.HasOwnHome(old.Release.GetRun()) || !fleet.HasOwnHome(next.Release.GetRun()) {
+	if old == nil || !m.goal.GetForbidsSharing() || !fleet.HaveOneHome(old.Release.GetRun(), next.Release.GetRun()) {
 		return true
 	}
 	if !m.hasFolders(next.Release) {

@@ -42,8 +42,15 @@ func (p *program) prepareData() error {
 	}
 	// A folder that stays root's and has files may be one that the whole machine uses.
 	machines := p.template.uid() == 0 && ownerOf(info) == 0 && !volume.IsEmpty(dir) || info.Mode()&fs.ModeSticky != 0
-	if err := p.takeOver(dir, ownerOf(info)); err != nil || machines || info.Mode()&0o007 == 0 {
+	if err := p.takeOver(dir, ownerOf(info)); err != nil {
 		return err
+	}
+	// In a folder that the file has picked for one of the machine's users, root may keep files of its own.
+	if user := p.template.uid(); !filepath.IsAbs(p.run.GetData()) || volume.SameBlock(user, user) {
+		handOverRestored(dir)
+	}
+	if machines || info.Mode()&0o007 == 0 {
+		return nil
 	}
 	_ = os.Chmod(dir, info.Mode()&^0o007) // Some file systems have no modes, and a disk may have become read-only.
 	return nil

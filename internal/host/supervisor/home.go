@@ -8,6 +8,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/host/volume"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
@@ -22,23 +23,27 @@ import (
 // maxHomeWait keeps a disk that hangs from holding up a start or a signal. A kill does wait for it.
 const maxHomeWait = 2 * time.Second
 
-// A home is the one that Fleetwave has given a program. Its path is empty if there is none.
-type home struct{ path string }
+// A home is the one that Fleetwave has given a program. It is the zero value if there is none.
+type home struct{ volume.Home }
 
 func (s spec) home(order *api.StartProgram) home {
-	if order.GetUsersDir() == "" || !fleet.HasOwnHome(order.GetRelease().GetRun()) {
+	switch run := order.GetRelease().GetRun(); {
+	case order.GetUsersDir() == "" || !fleet.HasHome(run):
 		return home{}
+	case fleet.HasOwnHome(run):
+		return home{volume.OwnHome(homeOf(order, s.uid()))}
+	default:
+		return home{volume.UsersHome(order.UsersDir, run.User)}
 	}
-	return home{homeOf(order, s.uid())}
 }
 
 // inUse reports whether a program may have something to save there. It is false if the context ends before the disk has answered.
 func (h home) inUse(ctx context.Context, status *api.Program) bool {
-	return h.path != "" && holdsInTime(ctx, func() bool {
+	return h != home{} && holdsInTime(ctx, func() bool {
 		if fault := status.GetFault(); fault != api.Program_FAULT_UNHEALTHY && fault != api.Program_FAULT_NEVER_READY {
-			return volume.ShowsAStore(h.path, time.Time{}, time.Time{})
+			return h.MayHaveKeptFiles()
 		}
-		return volume.ShowsAStore(h.path, volume.SetUpAt(h.path), time.Now().Add(time.Duration(status.FaultNs)-clock.Boot()))
+		return h.ShowsAStore(time.Now().Add(time.Duration(status.FaultNs) - clock.Boot()))
 	})
 }
 
@@ -52,10 +57,30 @@ func (h home) seemsInUse(status *api.Program) bool {
 func (h home) watchSetUp(ctx context.Context) (ended func()) {
 	ctx, cancel := withRunningTimeout(ctx, maxHomeWait)
 	defer cancel()
-	if h.path == "" || !holdsInTime(ctx, func() bool { return volume.IsOnlySetUp(h.path) }) {
+	if h == (home{}) || !holdsInTime(ctx, h.IsOnlySetUp) {
 		return func() {}
 	}
-	return func() { go volume.NoteSetUp(h.path, time.Now()) }
+	return func() { go h.NoteSetUp(time.Now()) }
+}
+
+// noteWholeRun is called when a program has been drained. Only one that has obeyed its signal has had the chance to save.
+func (s *supervisor) noteWholeRun(p *program) {
+	s.mu.Lock()
+	status := proto.CloneOf(p.status)
+	s.mu.Unlock()
+	if !status.HomeInUse || status.ReadyNs == 0 || status.Fault != api.Program_FAULT_UNSPECIFIED || status.AdoptedNs != 0 {
+		return
+	}
+	ctx, cancel := withRunningTimeout(p.grace, maxHomeWait)
+	defer cancel()
+	if !contain.IsEmpty(p.process.container) || !wait.For(ctx, p.process.exited.Done()) || p.process.err != nil && p.process.err != killedBy(p.stopSignal()) {
+		return
+	}
+	boot := time.Now().Add(-clock.Boot())
+	holdsInTime(ctx, func() bool {
+		p.template.home(p.order).NoteWholeRun(boot.Add(time.Duration(status.StartedNs)), boot.Add(time.Duration(status.ReadyNs)))
+		return true
+	})
 }
 
 func holdsInTime(ctx context.Context, condition func() bool) bool {

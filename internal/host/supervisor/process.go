@@ -183,12 +183,17 @@ func awaitExit(child *os.Process, control *os.File, s spec, started func()) erro
 	case !executing:
 		return hostError{fmt.Errorf("was not started: its starter ended with %v", state)}
 	case status.Signaled():
-		return fmt.Errorf("was killed by %s", unix.SignalName(status.Signal()))
+		return killedBy(status.Signal())
 	case status.ExitStatus() != 0:
 		return fmt.Errorf("exited with status %d", status.ExitStatus())
 	}
 	return nil
 }
+
+// killedBy is the end of a process that did not handle a signal.
+type killedBy syscall.Signal
+
+func (k killedBy) Error() string { return "was killed by " + unix.SignalName(syscall.Signal(k)) }
 
 func hasMemory(pid int) bool {
 	var pages int

@@ -129,6 +129,7 @@ func (s *supervisor) follow(p *program, awaitReady func(context.Context) error) 
 	switch {
 	case p.wanted.Err() != nil:
 		s.drain(p)
+		s.noteWholeRun(p)
 	case p.process.exited.Err() != nil:
 		s.fail(p, api.Program_FAULT_CRASHED, p.exitError())
 		if !contain.IsEmpty(p.process.container) && s.glanceIntoHome(p) {

@@ -47,6 +47,7 @@ func (s *spec) runAsOwnUser(order *api.StartProgram, env map[string]string) erro
 			return err
 		}
 	}
+	handOverRestored(home)
 	env["HOME"], env["USER"] = home, "fleetwave-"+order.GetEnv()["FLEETWAVE_SERVICE"]
 	s.User = &syscall.Credential{Uid: id, Gid: id}
 	s.Passwd = fmt.Sprintf("%s:x:%d:%d::%s:/usr/sbin/nologin\n", env["USER"], id, id, home)

@@ -23,13 +23,25 @@ func HomeIn(usersDir string, id uint32) string {
 }
 
 func (k *Keeper) usualHome(id uint32) string {
-	return filepath.Join(k.IdentityDir+homesSuffix, fmt.Sprint(id))
+	return filepath.Join(k.homesDir(), fmt.Sprint(id))
+}
+
+func (k *Keeper) homesDir() string {
+	if k.homesAreWithVolumes() {
+		return filepath.Join(k.VolumesDir, ".homes")
+	}
+	return k.IdentityDir + homesSuffix
+}
+
+// homesAreWithVolumes is true if nothing beside the identity folder is sure to last, and the operator has named a place that does.
+func (k *Keeper) homesAreWithVolumes() bool {
+	return k.VolumesDir != "" && isMountPoint(k.IdentityDir) && !isWithin(k.VolumesDir, k.IdentityDir) && !isWithin(k.VolumesDir, k.DataDir)
 }
 
 // usualHomesLast is false if the identity folder is a mount point, since a container's own files may be beside it. But if the data folder is
 // among those files too, a home would last no longer in there.
 func (k *Keeper) usualHomesLast() bool {
-	return !isMountPoint(k.IdentityDir) || onOneMount(filepath.Dir(k.IdentityDir), k.DataDir)
+	return !isMountPoint(k.IdentityDir) || k.homesAreWithVolumes() || onOneMount(filepath.Dir(k.IdentityDir), k.DataDir)
 }
 
 func onOneMount(a, b string) bool {
@@ -101,7 +113,7 @@ func (k *Keeper) moveHomesOut() {
 
 // programsReachHomes reports whether a running program that can reach the agent's data folder can follow a link from there to the homes.
 func (k *Keeper) programsReachHomes() bool {
-	for dir := filepath.Dir(k.IdentityDir); dir != filepath.Dir(dir) && !isWithin(k.DataDir, dir); dir = filepath.Dir(dir) {
+	for dir := filepath.Dir(k.homesDir()); dir != filepath.Dir(dir) && !isWithin(k.DataDir, dir); dir = filepath.Dir(dir) {
 		if info, err := os.Stat(dir); err != nil || info.Mode()&0o001 == 0 {
 			return false
 		}

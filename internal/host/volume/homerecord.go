@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 )
 
 // A home that has files is recorded beside the identity, as a run.data folder is, and no program starts without it. One without files has
@@ -103,7 +102,7 @@ func (k *Keeper) keepHome(id uint32, idle bool) (home string, inUse bool, err er
 // filesWereDeleted reports whether the recorded home is still there, and has no files.
 func (r *record) filesWereDeleted() bool {
 	now, _ := describe(r.Path)
-	return r.isSameFolder(now) && !ShowsAStore(r.Path, time.Time{}, time.Time{})
+	return r.isSameFolder(now) && !OwnHome(r.Path).MayHaveKeptFiles()
 }
 
 func isSameFile(a, b string) bool {

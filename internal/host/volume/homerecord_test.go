@@ -1,9 +1,12 @@
 package volume
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"regexp"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -133,7 +136,7 @@ func TestAHomeIsMissedForAHiddenFileThatAStartHasMade(t *testing.T) {
 	mountDisks(t, k.IdentityDir, k.DataDir)
 	home := openHome(t, k)
 	do(t, os.MkdirAll(home, 0o700), os.WriteFile(home+"/.key", []byte("secret"), 0o600))
-	NoteSetUp(home, time.Now())
+	OwnHome(home).NoteSetUp(time.Now())
 	do(t, RecordHomes(k.DataDir))
 	ForgetEmptiedHomes(k.DataDir)
 	do(t, os.RemoveAll(UsersDir(k.DataDir)))
@@ -143,7 +146,7 @@ func TestAHomeIsMissedForAHiddenFileThatAStartHasMade(t *testing.T) {
 func TestAStartMayMoveWritesFromAHiddenLog(t *testing.T) {
 	for name, onlySetUp := range map[string]bool{"app.log": true, ".000003.log": false} {
 		home := t.TempDir()
-		if do(t, os.WriteFile(home+"/"+name, []byte("17"), 0o600)); IsOnlySetUp(home) != onlySetUp {
+		if do(t, os.WriteFile(home+"/"+name, []byte("17"), 0o600)); OwnHome(home).IsOnlySetUp() != onlySetUp {
 			t.Errorf("with %s, that the home is only set up is not %v", name, onlySetUp)
 		}
 	}
@@ -153,8 +156,45 @@ func TestAToolsFileIsKnownForOneAfterTheDataFolderWasEmptied(t *testing.T) {
 	needRoot(t)
 	k := newKeeper(t)
 	do(t, os.WriteFile(openHome(t, k)+"/.toolrc", []byte("colour"), 0o600))
-	NoteSetUp(openHome(t, k), time.Now())
-	if empty(t, k.DataDir); !IsOnlySetUp(openHome(t, k)) {
+	OwnHome(openHome(t, k)).NoteSetUp(time.Now())
+	if empty(t, k.DataDir); !OwnHome(openHome(t, k)).IsOnlySetUp() {
 		t.Error("it counts as a store's")
 	}
+}
+
+func TestAHomeIsWithTheVolumesIfTheIdentityIsAMountPoint(t *testing.T) {
+	k := newKeeper(t)
+	k.VolumesDir = t.TempDir()
+	mountDisks(t, k.IdentityDir, k.DataDir)
+	writeOrders(t, openHome(t, k))
+	do(t, RecordHomes(k.DataDir), os.RemoveAll(UsersDir(k.DataDir)), os.RemoveAll(k.IdentityDir+homesSuffix))
+	if !isFile(openHome(t, k) + "/orders") {
+		t.Error("the next program has lost it")
+	}
+}
+
+func TestAHostThatIsSetUpAnewGivesEachServiceItsOwnHome(t *testing.T) {
+	needRoot(t)
+	k := newKeeper(t)
+	id, err := ClaimIDs(t.TempDir(), "db")
+	do(t, err, os.MkdirAll(UsersDir(k.DataDir), 0o711), os.Symlink("namesake", fmt.Sprint(UsersDir(k.DataDir), "/", id)))
+	home := writeOrders(t, openHome(t, k))
+	empty(t, k.DataDir)
+	if empty(t, k.IdentityDir); openHome(t, k) != home {
+		t.Error("it gets the home of the service whose name hashes alike")
+	}
+}
+
+func TestNoProgramLeavesTheFilesOfAHomeBehind(t *testing.T) {
+	needRoot(t)
+	k := newKeeper(t)
+	own, next := &api.Run{}, &api.Run{User: "nobody"}
+	do(t, os.WriteFile(openHome(t, k)+"/app.log", []byte("started"), 0o600), k.CheckHomeFollows("db", own, next))
+	writeOrders(t, openHome(t, k))
+	do(t, k.CheckHomeFollows("db", own, own), k.CheckHomeFollows("db", next, own))
+	err := k.CheckHomeFollows("db", own, next)
+	if err == nil {
+		t.Fatal("it may start on another home")
+	}
+	do(t, exec.Command("sh", "-c", strings.Split(err.Error(), "`")[1]).Run(), k.CheckHomeFollows("db", own, next))
 }

@@ -1,79 +1,153 @@
 package volume
 
 import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"os/user"
+	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
 // caches are the paths of a home at which tools put what they can make again.
-var caches = []string{".cache", ".npm", ".config/go/telemetry", ".java/fonts", ".wget-hsts", ".rnd"}
+var caches = []string{".cache", ".npm", ".config/go/telemetry", ".java/fonts", ".wget-hsts", ".rnd", ".bash_history", ".ssh/known_hosts"}
 
 // logName matches the names of logs, also of rotated ones.
 var logName = regexp.MustCompile(`(^|[._-])log([.-][-_.0-9]+)?(\.gz)?$|^nohup\.out$`)
 
+// skeleton has the files with which useradd begins a home.
+const skeleton = "/etc/skel"
+
+// A Home is the folder that a program gets as $HOME. The zero value has no files.
+type Home struct {
+	path string
+	// note is a file that lists the hidden files which only starts have written. It has their times only as part of a digest, since a clock can be set back.
+	note string
+	// owner is set for one of the machine's users. Many of those have a home such as / that is not theirs, and which does not count.
+	owner uint32
+}
+
+// OwnHome returns the home of a service's own user.
+func OwnHome(path string) Home { return Home{path: path, note: path + ".set-up"} }
+
+// UsersHome returns the home of a run.user. That of root does not count, since it has the files of whoever looks after the machine.
+func UsersHome(usersDir, name string) Home {
+	account, err := user.Lookup(name)
+	if err != nil || usersDir == "" {
+		return Home{}
+	}
+	id, _ := strconv.ParseUint(account.Uid, 10, 32)
+	if id == 0 {
+		return Home{}
+	}
+	return Home{path: account.HomeDir, note: filepath.Join(usersDir, "user-"+account.Uid+".set-up"), owner: uint32(id)}
+}
+
+// HasKeptFiles is that of OwnHome.
+func HasKeptFiles(home string) bool { return OwnHome(home).HasKeptFiles() }
+
 // HasKeptFiles reports whether a home has anything that a program could lose. Outside its caches every file counts, except for a pid file and
 // an empty one that is hidden or in a hidden folder: tools leave those as marks and locks.
 // The folder .local/share is meant for data.
-func HasKeptFiles(home string) bool {
-	found, _ := findKeptFile(home, func(string, time.Time) bool { return true })
+func (h Home) HasKeptFiles() bool {
+	found, _ := h.findKeptFile(func(keptFile) bool { return true })
 	return found
 }
 
-// ShowsAStore is HasKeptFiles without what programs that store nothing leave too: hidden files that have not changed since setUp, and logs
-// that have not since failed. A home that cannot be read may have anything.
-func ShowsAStore(home string, setUp, failed time.Time) bool {
-	found, err := findKeptFile(home, func(path string, changed time.Time) bool {
-		if isLog(path) {
-			return changed.After(failed)
+// MayHaveKeptFiles is true also of a home that cannot be read.
+func (h Home) MayHaveKeptFiles() bool { return h.mayHave(func(keptFile) bool { return true }) }
+
+// ShowsAStore is MayHaveKeptFiles without what programs that store nothing leave too: the files of the set-up, and logs that have not changed since a time.
+func (h Home) ShowsAStore(since time.Time) bool {
+	setUp := h.setUp()
+	return h.mayHave(func(f keptFile) bool {
+		if f.isLog() {
+			return f.changed.After(since)
 		}
-		return !isHidden(path) || changed.After(setUp)
+		return !setUp[f.digest()]
 	})
-	return found || err != nil
-}
-
-// setUpSuffix gives the name of a file beside a home. Up to that file's time, the home's hidden files have changed only during starts.
-const setUpSuffix = ".set-up"
-
-// SetUpAt returns the time that NoteSetUp was last given, or zero.
-func SetUpAt(home string) time.Time {
-	info, err := os.Stat(home + setUpSuffix)
-	if err != nil {
-		return time.Time{}
-	}
-	return info.ModTime()
-}
-
-// NoteSetUp reports no failure. The files then count, which is the safe side.
-func NoteSetUp(home string, at time.Time) {
-	partial := home + setUpSuffix + ".new"
-	if HasKeptFiles(home) && os.WriteFile(partial, nil, 0o600) == nil && os.Chtimes(partial, at, at) == nil {
-		_ = os.Rename(partial, home+setUpSuffix)
-	}
 }
 
 // IsOnlySetUp reports whether the next start can move no client's write into a hidden file. A hidden log may be a store's, which does just that.
-func IsOnlySetUp(home string) bool {
-	setUp := SetUpAt(home)
-	found, err := findKeptFile(home, func(path string, changed time.Time) bool {
-		if isHidden(path) {
-			return changed.After(setUp)
-		}
-		return !isLog(path)
-	})
-	return !found && err == nil
+func (h Home) IsOnlySetUp() bool {
+	setUp := h.setUp()
+	return !h.mayHave(func(f keptFile) bool { return !setUp[f.digest()] && (isHidden(f.path) || !f.isLog()) })
 }
 
-func isLog(path string) bool { return logName.MatchString(path[strings.LastIndex(path, "/")+1:]) }
+func (h Home) setUp() map[string]bool {
+	text, _ := os.ReadFile(h.note)
+	files := map[string]bool{}
+	for digest := range strings.FieldsSeq(string(text)) {
+		files[digest] = true
+	}
+	return files
+}
+
+// NoteSetUp takes the hidden files that have not changed since the end of a start for the set-up. It reports no failure: the files then count,
+// which is the safe side.
+func (h Home) NoteSetUp(ended time.Time) {
+	var list []byte
+	_, _ = h.findKeptFile(func(f keptFile) bool {
+		if isHidden(f.path) && !f.changed.After(ended) {
+			list = fmt.Appendln(list, f.digest())
+		}
+		return false
+	})
+	if former, err := os.ReadFile(h.note); h.path != "" && (err != nil || !bytes.Equal(former, list)) {
+		_ = atomicfile.EnsureDir(filepath.Dir(h.note), 0o711)
+		_ = atomicfile.WriteFile(h.note, list, 0o600)
+	}
+}
+
+// NoteWholeRun is for a program that has just stopped in good order, in a home that has no note because it had files before this version came.
+// Hidden files that the start wrote, and that neither clients nor the stop have changed, are the set-up.
+func (h Home) NoteWholeRun(began, ready time.Time) {
+	other := func(f keptFile) bool {
+		if isHidden(f.path) {
+			return f.changed.Before(began) || f.changed.After(ready)
+		}
+		return !f.isLog()
+	}
+	if _, err := os.Stat(h.note); errors.Is(err, fs.ErrNotExist) && !h.mayHave(other) {
+		h.NoteSetUp(ready)
+	}
+}
+
+// A keptFile is one version of a file of a home.
+type keptFile struct {
+	path    string
+	changed time.Time
+}
+
+func (f keptFile) isLog() bool { return logName.MatchString(filepath.Base(f.path)) }
+
+func (f keptFile) digest() string {
+	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendln(nil, f.changed.UnixNano(), f.path)))
+}
+
+func (h Home) mayHave(counts func(keptFile) bool) bool {
+	found, unread := h.findKeptFile(counts)
+	return found || unread != nil
+}
 
 // findKeptFile reports whether a home has a kept file that counts. The error says that some part of it could not be read.
-func findKeptFile(home string, counts func(path string, changed time.Time) bool) (found bool, unread error) {
-	_ = fs.WalkDir(os.DirFS(home), ".", func(path string, entry fs.DirEntry, err error) error {
+func (h Home) findKeptFile(counts func(keptFile) bool) (found bool, unread error) {
+	if h.path == "" {
+		return false, nil
+	}
+	var owner uint32
+	_ = fs.WalkDir(os.DirFS(h.path), ".", func(path string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		if err == nil {
 			info, err = entry.Info()
@@ -82,16 +156,34 @@ func findKeptFile(home string, counts func(path string, changed time.Time) bool)
 		case errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR):
 		case err != nil:
 			unread = err
+		case path == ".":
+			if owner = ownerOf(info); owner != cmp.Or(h.owner, owner) {
+				return fs.SkipAll
+			}
 		case entry.IsDir() && slices.Contains(caches, path):
 			return fs.SkipDir
 		case slices.Contains(caches, path) || strings.HasSuffix(path, ".pid") || info.Size() == 0 && isHidden(path):
-		case entry.Type().IsRegular() && counts(path, time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())):
+		case h.isKept(path, info, owner) && counts(keptFile{path, time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())}):
 			found = true
 			return fs.SkipAll
 		}
 		return nil
 	})
 	return found, unread
+}
+
+// isKept is true of a regular file that is not useradd's, and of a link that stands for files which have been moved: one that an operator has
+// made, or that leads to a folder of the home's owner.
+func (h Home) isKept(path string, info fs.FileInfo, owner uint32) bool {
+	if info.Mode().Type() == fs.ModeSymlink {
+		target, err := os.Stat(filepath.Join(h.path, path))
+		return ownerOf(info) != owner || err == nil && target.IsDir() && ownerOf(target) == owner
+	}
+	if !info.Mode().IsRegular() || h.owner == 0 {
+		return info.Mode().IsRegular()
+	}
+	original, err := os.Stat(filepath.Join(skeleton, path))
+	return err != nil || original.Size() != info.Size()
 }
 
 func isHidden(path string) bool {

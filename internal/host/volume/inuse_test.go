@@ -3,6 +3,7 @@ package volume
 import (
 	"os"
 	"testing"
+	"time"
 )
 
 func TestAToolsMarkDoesNotPutAHomeInUse(t *testing.T) {
@@ -18,5 +19,66 @@ func TestAToolsMarkDoesNotPutAHomeInUse(t *testing.T) {
 		if HasKeptFiles(home) != c.kept {
 			t.Errorf("%+v does not hold", c)
 		}
+	}
+}
+
+func TestASetUpUnderAClockThatWasAheadHidesNoLaterSave(t *testing.T) {
+	home := OwnHome(t.TempDir())
+	do(t, os.WriteFile(home.path+"/.toolrc", []byte("colour"), 0o600))
+	if home.NoteSetUp(time.Now().Add(time.Hour)); home.ShowsAStore(time.Now()) {
+		t.Error("a tool's file counts")
+	}
+	if do(t, os.WriteFile(home.path+"/.dump", []byte("17"), 0o600)); !home.ShowsAStore(time.Now()) {
+		t.Error("a dump does not count")
+	}
+}
+
+func TestAWholeRunShowsTheSetUpOnlyOfAHomeFromAnEarlierVersion(t *testing.T) {
+	before, after := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
+	for name, c := range map[string]struct {
+		began, ready time.Time
+		noted, store bool
+	}{
+		"written by the start": {began: before, ready: after},
+		"written earlier":      {began: after, ready: after, store: true},
+		"written later":        {began: before, ready: before, store: true},
+		"known to be a dump":   {began: before, ready: after, noted: true, store: true},
+	} {
+		home := OwnHome(t.TempDir())
+		if c.noted {
+			home.NoteSetUp(time.Now())
+		}
+		do(t, os.WriteFile(home.path+"/.file", []byte("17"), 0o600))
+		if home.NoteWholeRun(c.began, c.ready); home.ShowsAStore(time.Now()) != c.store {
+			t.Errorf("%s: that it shows a store is not %v", name, c.store)
+		}
+	}
+}
+
+func TestALinkToFilesThatWereMovedPutsAHomeInUse(t *testing.T) {
+	needRoot(t)
+	const user = 5001
+	home, moved := t.TempDir(), t.TempDir()
+	do(t, os.Chown(home, user, user), os.Chown(moved, user, user))
+	for _, c := range []struct {
+		target string
+		maker  int
+		kept   bool
+	}{{moved, 0, true}, {moved, user, true}, {"/unmounted/db", 0, true}, {"host-4711", user, false}, {"/usr", user, false}} {
+		do(t, os.RemoveAll(home+"/db"), os.Symlink(c.target, home+"/db"), os.Lchown(home+"/db", c.maker, -1))
+		if HasKeptFiles(home) != c.kept {
+			t.Errorf("%+v does not hold", c)
+		}
+	}
+}
+
+func TestTheHomeOfAMachinesUserCountsOnlyIfItIsThatUsersOwn(t *testing.T) {
+	needRoot(t)
+	home := Home{path: writeOrders(t, t.TempDir()), owner: 5001}
+	if home.HasKeptFiles() || UsersHome(t.TempDir(), "root") != (Home{}) {
+		t.Error("root's folder counts")
+	}
+	if do(t, os.Chown(home.path, 5001, -1)); !home.HasKeptFiles() {
+		t.Error("the user's does not")
 	}
 }

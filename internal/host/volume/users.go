@@ -69,10 +69,16 @@ func (k *Keeper) keepIDs(service string, run *api.Run) uint32 {
 	return id
 }
 
-// shareClaims gives the identity folder and the data folder each the claims that only the other has.
+// shareClaims gives the identity folder and the data folder each the claims that only the other has. The homes outlive both, so they have a
+// copy too. Without that, a service could be given the ids and the home of another whose name hashes alike.
 func (k *Keeper) shareClaims() {
+	withHomes := filepath.Join(k.homesDir(), ".users")
+	copyClaims(withHomes, UsersDir(k.recordsDir()))
 	copyClaims(UsersDir(k.recordsDir()), UsersDir(k.DataDir))
 	copyClaims(UsersDir(k.DataDir), UsersDir(k.recordsDir()))
+	if isDir(k.homesDir()) {
+		copyClaims(UsersDir(k.DataDir), withHomes)
+	}
 	if isDir(UsersDir(k.DataDir)) {
 		setLink(filepath.Join(UsersDir(k.DataDir), homeRecordsLink), UsersDir(k.recordsDir()))
 	}

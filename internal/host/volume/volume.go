@@ -17,6 +17,7 @@ import (
 	"os/user"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -40,7 +41,7 @@ type Keeper struct {
 type Folders struct {
 	// Data and DataUserFile are empty without run.data, and Home unless the program runs as its service's own user. See api.StartProgram.
 	Data, DataUserFile, Home string
-	// HomeInUse says that a program keeps files in Home.
+	// HomeInUse says that a program keeps files in its home, which may be that of its run.user.
 	HomeInUse bool
 }
 
@@ -60,6 +61,9 @@ func (k *Keeper) Find(service string, run *api.Run, idle bool) (found Folders, e
 		if found.Home, found.HomeInUse, err = k.keepHome(firstID, idle); err != nil {
 			return Folders{}, err
 		}
+		k.shareClaims()
+	} else if fleet.HasHome(run) && run.GetUser() != "" {
+		found.HomeInUse = UsersHome(UsersDir(k.DataDir), run.User).HasKeptFiles()
 	}
 	if run.GetData() == "" {
 		return found, nil
@@ -89,6 +93,23 @@ func (k *Keeper) CheckUnrecorded(service string, run *api.Run) error {
 	return nil
 }
 
+// CheckHomeFollows returns an error if a program would get another home than its predecessor, and so not the files that are kept there.
+func (k *Keeper) CheckHomeFollows(service string, former, next *api.Run) error {
+	if !fleet.HasHome(former) || fleet.HaveOneHome(former, next) || UsersDir(k.DataDir) == "" {
+		return nil
+	}
+	home := UsersHome(UsersDir(k.DataDir), former.User)
+	if fleet.HasOwnHome(former) {
+		path, _, _ := k.keepHome(k.keepIDs(service, former), false)
+		home = OwnHome(path)
+	}
+	accepted := filepath.Join(UsersDir(k.recordsDir()), fmt.Sprintf("%s.leaves-%s", service, cmp.Or(former.User, "home")))
+	if isFile(accepted) || !home.ShowsAStore(time.Now().Add(time.Hour)) {
+		return nil
+	}
+	return fmt.Errorf("it would lose its home %s: drain the host and move the files or, to start without them, run `install -D /dev/null %s` there", home.path, accepted)
+}
+
 // Adopt records the folder of a program that is running, if there is no record of it.
 func (k *Keeper) Adopt(service, data string) error {
 	defer k.lock(service, data)()
@@ -112,6 +133,7 @@ func (k *Keeper) Adopt(service, data string) error {
 func (k *Keeper) AdoptAll() (err error) {
 	k.shareClaims()
 	k.moveHomesOut()
+	k.shareClaims()
 	links := filepath.Join(k.DataDir, volumesName)
 	paths, _ := fs.Glob(os.DirFS(links), "[^.]*/*")
 	for _, path := range paths {

@@ -1,0 +1,57 @@
+package supervisor
+
+import (
+	"io/fs"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// restoreSample is how many files of a folder each start looks at. A database may have millions.
+const restoreSample = 1000
+
+// handOverRestored gives a folder's owner the files that root has put there, as it does in restoring a backup. The program could not write to them.
+// It leaves links, files that have another name too, and whatever is mounted within the folder. It reports no failure, since the disk may be read-only.
+func handOverRestored(dir string) {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return
+	}
+	defer root.Close()
+	folder, err := root.Stat(".")
+	if err != nil || ownerOf(folder) == 0 || folder.Mode()&fs.ModeSticky != 0 {
+		return
+	}
+	seen, found := 0, false
+	_ = fs.WalkDir(root.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
+		if seen++; seen > restoreSample && !found {
+			return fs.SkipAll
+		}
+		if err != nil || path == "." {
+			return nil
+		}
+		ours, wasRoots := takeFromRoot(root, path, folder.Sys().(*syscall.Stat_t))
+		if found = found || wasRoots; !ours && entry.IsDir() {
+			return fs.SkipDir
+		}
+		return nil
+	})
+}
+
+// takeFromRoot works on an open file, since a running program may put another at its path.
+func takeFromRoot(root *os.Root, path string, folder *syscall.Stat_t) (ours, wasRoots bool) {
+	file, err := root.OpenFile(path, unix.O_PATH|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return false, false
+	}
+	defer file.Close()
+	var stat unix.Statx_t
+	err = unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS, &stat)
+	if err != nil || path == "lost+found" || stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 || unix.Mkdev(stat.Dev_major, stat.Dev_minor) != folder.Dev {
+		return false, false
+	}
+	kind := stat.Mode & unix.S_IFMT
+	return true, stat.Uid == 0 && (kind == unix.S_IFDIR || kind == unix.S_IFREG && stat.Nlink == 1) &&
+		unix.Fchownat(int(file.Fd()), "", int(folder.Uid), int(folder.Gid), unix.AT_EMPTY_PATH) == nil
+}
