@@ -1,4 +1,4 @@
-# HO106. A set-up mark from the future hid a store's dump
+# HO120. A set-up mark from the future hid a store's dump
 
 **Found by** a tester (a model), as a lead from reading.
 
