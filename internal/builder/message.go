@@ -42,7 +42,11 @@ func revertedIn(message string) (ids []string) {
 
 // reverts returns the whole ids of the commits that a commit says it reverts.
 func (m *mirror) reverts(ctx context.Context, c commit) (ids []string, err error) {
-	for _, named := range revertedIn(c.message) {
+	names := revertedIn(c.message)
+	if len(names) == 0 {
+		return m.revertedByForge(ctx, c)
+	}
+	for _, named := range names {
 		if len(named) >= shortestWholeID {
 			ids = append(ids, named)
 			continue

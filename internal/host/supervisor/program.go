@@ -158,8 +158,10 @@ func (s *supervisor) launch(p *program) (err error) {
 	if c := p.template.Container; c != nil {
 		defer c.namespace.Close()
 	}
-	maps.Copy(env, p.run.GetEnv())
-	maps.Copy(env, p.order.GetEnv())
+	stated := map[string]string{}
+	maps.Copy(stated, p.run.GetEnv())
+	maps.Copy(stated, p.order.GetEnv())
+	maps.Copy(env, stated)
 	for _, secret := range p.order.GetSecrets() {
 		delete(env, secret.Name)
 	}
@@ -206,10 +208,7 @@ func (s *supervisor) launch(p *program) (err error) {
 	}
 	s.retimeFiles(p)
 	p.endSetUp = p.template.home(p.order).watchSetUp(p.wanted)
-	maps.Copy(env, p.template.filledIn)
-	for _, name := range slices.Sorted(maps.Keys(env)) {
-		p.template.Env = append(p.template.Env, name+"="+fleet.Expand(env[name], p.template.filledIn))
-	}
+	p.template.Env = append(p.template.Env, environment(env, stated, p.template.filledIn)...)
 	if err := p.addSecrets(s.dir); err != nil {
 		return fmt.Errorf("was not started: cannot write its secrets: %w", err)
 	}
@@ -226,6 +225,19 @@ func (s *supervisor) launch(p *program) (err error) {
 	}
 	s.update(func() { p.status.Pid = int32(p.process.pid) })
 	return nil
+}
+
+// environment lists a program's variables. Ports and folders are filled into those that its file states. An image's own stay as they are.
+func environment(all, stated, filledIn map[string]string) (list []string) {
+	maps.Copy(all, filledIn)
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		value := all[name]
+		if _, ours := stated[name]; ours {
+			value = fleet.Expand(value, filledIn)
+		}
+		list = append(list, name+"="+value)
+	}
+	return list
 }
 
 // fail takes a program out of service, blaming the host if that is where the cause lies.

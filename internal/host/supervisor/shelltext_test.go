@@ -19,3 +19,10 @@ func TestAStoredReleaseKeepsAVariableThatIsInSingleQuotes(t *testing.T) {
 		t.Errorf("the arguments are %q", got)
 	}
 }
+
+func TestAPortIsNotFilledIntoAnImagesOwnVariables(t *testing.T) {
+	got := environment(map[string]string{"IMAGE": "${PORT}", "FILE": "${PORT}"}, map[string]string{"FILE": "${PORT}"}, map[string]string{"PORT": "80"})
+	if want := []string{"FILE=80", "IMAGE=${PORT}", "PORT=80"}; !slices.Equal(got, want) {
+		t.Errorf("the program gets %q", got)
+	}
+}

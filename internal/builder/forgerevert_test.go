@@ -1,0 +1,41 @@
+package builder
+
+import "testing"
+
+func TestARevertByAForgesButtonCountsIfItLeavesNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		merge, revert string
+		keeps         bool
+	}{
+		"a merge request":    {merge: "Merge branch 'a'\n\nSee merge request corvane/web!42", revert: "Revert \"Add a\"\n\nThis reverts merge request !42"},
+		"a pull request":     {merge: "Merge pull request #42 from corvane/a", revert: "Revert \"Add a\" (#44)\n\nReverts corvane/web#42"},
+		"a squashed request": {merge: "Add it (#42)", revert: "Revert \"Add a\" (#44)\n\nReverts corvane/web#42"},
+		"only a title":       {merge: "Add a (#42)", revert: "Revert \"Add a\" (#44)"},
+		"a part":             {merge: "Add a (#42)", revert: "Revert \"Add a\" (#44)", keeps: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newRevertWorld(t)
+			w.write("c.txt", "bad")
+			w.write("b.txt", "bad")
+			bad := w.commit(c.merge)
+			w.write("other.txt", "sound")
+			w.commit("Add another (#420)\n\nIt follows #42.")
+			if w.git("rm", "c.txt"); !c.keeps {
+				w.git("rm", "b.txt")
+			}
+			revert := w.commit(c.revert)
+			w.git("push", "origin", "main")
+
+			space, release := w.builder(Config{}).workspace("web")
+			defer release()
+			tip, err := space.mirror.fetch(t.Context(), w.service.Source)
+			if err != nil {
+				t.Fatal(err)
+			}
+			later, err := space.mirror.commitsAfter(t.Context(), w.job(bad), tip)
+			if counts := FindRevert(records(later), bad) == revert; err != nil || counts == c.keeps {
+				t.Errorf("that it counts is %v, and the error is %v", counts, err)
+			}
+		})
+	}
+}
