@@ -13,7 +13,7 @@ It commits an entry in one step, and relies on `guard.pml` for elections and on 
 
 **A hole in the code.** One controller is down, and so are the stores. A fourth gets a vote, and the dead one loses its own. An entry is now durable on the three that are left. Then the dead one returns beside an emptied one, and the stores vouch for them.
 A change waited to be durable afterwards, but nothing in the log kept the next from following a wait that had failed. Each now waits for the one before (`TestTheVotersChangeOnlyOnceTheirLastChangeIsDurable`). It was not staged on real processes.
-At first it waited for the whole log, and a second reader (a model) saw that a bare majority without stores could then no longer remove its dead controller. That cost stays only for a leader that was elected after the stores were lost. It refuses, and names `overrule`.
+At first it waited for the whole log, and a second reader (a model) saw that a bare majority without stores could then no longer remove its dead controller. A leader that was elected after the stores were lost [learns from the log](bugs/CO139-a-new-leader-could-not-remove-the-dead-one.md) that the last change is durable.
 
 **Two of my invariants were wrong.** The first let a second disk be lost before the first had caught up. The second ended an overrule's excuse with its outage, although the entries of that outage can still be lost for a moment afterwards.
 A controller that is removed under an overrule reopens the hole above, so the model excuses all that follows. In the product the new member list shuts that controller out, once it is saved.

@@ -29,6 +29,7 @@ const (
 type durability struct {
 	first              uint64            // the index of the term's first entry, its barrier
 	committed, durable uint64            // the highest such indexes; durable <= committed
+	proven             uint64            // the highest index that this leader, or an earlier one, has seen become truly durable
 	held               map[string]uint64 // by follower: the highest index that it is known to hold
 	marked             map[string]uint64 // by store: the highest index that it has marked in this term
 	refused            map[string]string // by store: why it has not taken the last mark, if it has said
@@ -92,6 +93,9 @@ func (t *Term) updateDurable() {
 			t.first = t.committed
 		}
 		index := t.trulyDurable()
+		if index >= t.first {
+			t.proven = max(t.proven, index)
+		}
 		if t.waivedAt > 0 {
 			index = t.committed
 		}
@@ -236,7 +240,7 @@ func (t *Term) compareMark(ctx context.Context, store string) bool {
 	}
 	log := localLog{snapshot: t.r.disk.snapshot(), last: t.r.disk.last().index, termAt: t.r.disk.termAt}
 	if mark.index <= log.last && !log.differs(mark) {
-		t.r.unvouched.Store(false)
+		t.r.noteAgreement(store)
 		return true
 	}
 	if t.Confirm(ctx) == nil {
@@ -245,6 +249,15 @@ func (t *Term) compareMark(ctx context.Context, store string) bool {
 		_ = t.Outrank(ctx, said.Fence) // It fails only if the term is over.
 	}
 	return false
+}
+
+// noteAgreement says that the log has all that a store had marked. Any one store may have missed a decision, so it takes all to vouch.
+func (r *replica) noteAgreement(store string) {
+	r.agreeing.Store(store, nil)
+	unheard := func(name string) bool { _, agrees := r.agreeing.Load(name); return !agrees }
+	if !slices.ContainsFunc(names(r.id.MemberList(), api.Role_ROLE_STORE), unheard) {
+		r.unvouched.Store(false)
+	}
 }
 
 func (t *Term) keepMarked(ctx context.Context, node *api.Node, memberList *api.MemberList) {

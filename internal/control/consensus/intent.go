@@ -2,11 +2,8 @@ package consensus
 
 import (
 	"context"
-	"encoding/binary"
 	"maps"
 	"slices"
-
-	"github.com/hashicorp/raft"
 
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -15,9 +12,6 @@ import (
 // back once another has been committed in its place. The witnesses can promise neither, so they do not vouch while the newest
 // log that answers has an open intent. Every entry says whether one is open, so the end of a log tells without the FSM.
 
-// intentFlag follows the tag of an entry that is proposed while an intent is open.
-const intentFlag = 1
-
 // intent is a term's record of whether an intent is open.
 type intent struct {
 	// settling is held while the log is brought into line with wanted and inherited. It guards both.
@@ -25,7 +19,7 @@ type intent struct {
 	// wanted means that this leader needs an intent. inherited means that an earlier leader's is open, and that no entry of
 	// this term is durable yet. Until one is, that leader's log could still win an election.
 	wanted, inherited bool
-	// flagsEntries means that new entries get the intentFlag. Term.mu guards it.
+	// flagsEntries means that new entries say that one is open. Term.mu guards it.
 	flagsEntries bool
 }
 
@@ -82,15 +76,5 @@ func (t *Term) settleIntent(ctx context.Context, change func()) (index uint64, e
 	return barrier.index, err
 }
 
-// openIntent reports whether the log ends with an open intent. A snapshot does not record that, so if it is all that is left,
-// one is assumed to be open.
-func (d *disk) openIntent() bool {
-	var entry raft.Log
-	for _, index := d.span(); index > 0 && d.read(index, &entry) == nil; index-- {
-		var proposed tag
-		if size, err := binary.Decode(entry.Extensions, binary.BigEndian, &proposed); err == nil && proposed.Term == entry.Term {
-			return len(entry.Extensions) > size && entry.Extensions[size] == intentFlag
-		}
-	}
-	return d.snapshot().index > 0
-}
+// openIntent reports whether the log ends with an open intent.
+func (d *disk) openIntent() bool { return d.lastRemarks().Intent }

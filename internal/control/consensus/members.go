@@ -105,10 +105,15 @@ func (t *Term) RemoveVoter(ctx context.Context, name string) error {
 	return t.makeAllDurable(ctx)
 }
 
-// awaitLastChange returns once this leader knows the present configuration to be durable.
+// awaitLastChange returns once this leader knows the present configuration to be durable. The log may say so.
 func (t *Term) awaitLastChange(ctx context.Context) error {
 	_, index := t.r.disk.lastConfiguration()
-	if err := t.await(ctx, func() bool { return t.Durable() >= index || t.notDurable() != "" }); err != nil || t.Durable() >= index {
+	isDurable := func() bool {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return max(t.durable, t.proven, genesis.index) >= index
+	}
+	if err := t.await(ctx, func() bool { return isDurable() || t.notDurable() != "" }); err != nil || isDurable() {
 		return err
 	}
 	return fmt.Errorf("%w: a lost disk could still undo the last change of controllers: "+

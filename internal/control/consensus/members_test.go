@@ -238,3 +238,48 @@ func TestABareMajorityWithoutStoresCanRemoveTheDeadController(t *testing.T) {
 		w.mustMakeDurable("W")
 	})
 }
+
+func TestANewLeaderWithoutStoresCanRemoveTheDeadOne(t *testing.T) {
+	t.Parallel()
+	for _, founders := range []int{3, 4} {
+		simulate(t, founders, 1, standard, func(t *testing.T, w *world) {
+			if founders == 4 { // The last change of controllers is then a later entry than the first.
+				_, _, c, _, _ := w.cast()
+				w.powerCut(c)
+				w.remove(c)
+				w.mustMakeDurable("V")
+			}
+			dead := w.mustLead()
+			w.powerCut(dead, w.stores[0])
+			if err := w.mustTerm().RemoveVoter(w.within(ample), dead.name); err != nil {
+				t.Fatal(err)
+			}
+			w.mustMakeDurable("W")
+		})
+	}
+}
+
+func TestANewLeaderWaitsForAChangeThatWasNeverDurable(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, standard, func(t *testing.T, w *world) {
+		fourth := w.enrol("n1", api.Role_ROLE_CONTROLLER)
+		w.controllers = append(w.controllers, fourth)
+		w.start(fourth)
+		w.mustTerm().r.raft.AddNonvoter("n1", "n1", 0, 0)
+		time.Sleep(ample)
+		_, c, _, _, _ := w.cast()
+		w.powerCut(c, w.stores[0])
+		w.mustTerm().r.raft.AddVoter("n1", "n1", 0, 0)
+		time.Sleep(ample)
+		first := w.mustTerm()
+		_ = first.StepDown(w.within(ample))
+		time.Sleep(ample)
+		next := w.mustTerm()
+		if voters, _ := next.r.members(); next == first || len(voters) != 4 {
+			t.Fatalf("not staged:%s", w.statuses())
+		}
+		if err := next.RemoveVoter(w.within(ample), c.name); !errors.Is(err, ErrNotProposed) {
+			t.Errorf("the removal gave %v", err)
+		}
+	})
+}

@@ -83,7 +83,9 @@ func (r *replica) lead(number uint64) {
 		outgoing:   make(chan raft.Log, maxProposals),
 		proposals:  map[uint64]chan outcome{},
 		durability: durability{held: map[string]uint64{}, marked: map[string]uint64{}, refused: map[string]string{}, changed: make(chan struct{})}}
-	inherited := r.disk.openIntent()
+	last := r.disk.lastRemarks()
+	inherited := last.Intent
+	t.proven = last.Durable
 	t.intent = intent{settling: wait.NewMutex(), inherited: inherited, flagsEntries: inherited}
 	t.ctx, t.end = context.WithCancelCause(r.ctx)
 	r.term.Store(t)
@@ -190,9 +192,7 @@ func (t *Term) enqueue(ctx context.Context, command []byte, barrier bool) (Propo
 	t.lastSerial++
 	t.proposals[t.lastSerial] = p.applied
 	extensions, _ := binary.Append(nil, binary.BigEndian, tag{t.Number, t.lastSerial, barrier})
-	if t.flagsEntries {
-		extensions = append(extensions, intentFlag)
-	}
+	extensions, _ = binary.Append(extensions, binary.BigEndian, remarks{Intent: t.flagsEntries, Durable: t.proven})
 	t.outgoing <- raft.Log{Data: command, Extensions: extensions}
 	return p, nil
 }
