@@ -1,7 +1,13 @@
-# CO137. A deleted service blocks `keys retire` after a restore
+# CO137. A deleted service blocked `keys retire` after a restore
 
-**Found by** a tester (a model), in "core-fixes-2". Its script is expected to fail.
+**Found by** a tester (a model), in "core-fixes-2".
 
-**Cause.** The fix of OP42 goes by the epoch of a relay's goal, which does not say that the service was created and deleted after the backup.
+**How it showed.** A service was created and deleted after the backup. After the restore, the former keys could not be retired until it had been applied again.
 
-**Fix.** None yet: relays would have to say so. OP42's fix stays, since it refuses with a remedy, and that bug stranded hosts. The refusal was also worded as a loss of the majority, which is mended.
+**Cause.** The fix of OP42 went by the epoch of a relay's goal, which does not say that the goal is a deletion. The refusal was also worded as a loss of the majority.
+
+**Fix.** Relays say so, and such a service does not count as lost.
+
+**Cost.** None. With a relay of 0.3.0 the refusal stays until that is upgraded.
+
+**Test.** `TestAServiceThatWasDeletedSinceTheBackupIsNotLost`, and the script.

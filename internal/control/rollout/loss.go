@@ -74,12 +74,18 @@ func (t *term) CheckLastGoal(keep *api.Command) error {
 	return nil
 }
 
+// An unrecordedGoal is a relay's goal of a service that the log lacks, or has as deleted.
+type unrecordedGoal struct {
+	epoch   uint64
+	deleted bool
+}
+
 func (r *relayReport) noteUnrecorded(a *api.Aggregate) {
 	if r.unrecorded == nil {
-		r.unrecorded = map[string]uint64{}
+		r.unrecorded = map[string]unrecordedGoal{}
 	}
 	if len(r.unrecorded) < maxForgotten && fleet.CheckName("service", a.Service) == nil {
-		r.unrecorded[a.Service] = a.GoalEpoch
+		r.unrecorded[a.Service] = unrecordedGoal{a.GoalEpoch, a.GoalDeleted}
 	}
 }
 
@@ -91,7 +97,7 @@ func (t *term) mayHaveForgotten(service string) bool {
 			return true
 		}
 	}
-	hasLostGoal := func(r *relayReport) bool { return r.unrecorded[service] > t.state.LastEpoch(service) }
+	hasLostGoal := func(r *relayReport) bool { return r.unrecorded[service].epoch > t.state.LastEpoch(service) }
 	silentRegions := map[string]bool{}
 	for _, n := range t.state.MemberList().GetServers() {
 		if n.Role == api.Role_ROLE_STORE && t.stores.inventories[n.Name] == nil {
@@ -111,11 +117,11 @@ func answerAfterLoss(grant *api.Grant, svc *state.Service, want *api.Activation)
 	}
 }
 
-// LostServices names the services that the log lacks, and of which a relay has a goal.
+// LostServices names the services that the log lacks, and of which a relay has a goal that is not their deletion.
 func (t *term) LostServices() (names []string) {
 	for _, report := range t.reports.relays {
-		for name, epoch := range report.unrecorded {
-			if _, err := t.state.Service(name); err != nil && epoch > t.state.LastEpoch(name) {
+		for name, goal := range report.unrecorded {
+			if _, err := t.state.Service(name); err != nil && goal.epoch > t.state.LastEpoch(name) && !goal.deleted {
 				names = append(names, name)
 			}
 		}

@@ -103,3 +103,11 @@ func TestTheServicesThatOnlyRelaysKnowAreNamed(t *testing.T) {
 		t.Errorf("they are %v: %v", lost, err)
 	}
 }
+
+func TestAServiceThatWasDeletedSinceTheBackupIsNotLost(t *testing.T) {
+	r := newRig(t, 1, nil)
+	err := r.leader.Summary("relay", &api.Summary{Aggregates: []*api.Aggregate{{Service: "web", GoalEpoch: 9, GoalDeleted: true}}})
+	if lost := r.leader.LostServices(); err != nil || len(lost) > 0 {
+		t.Errorf("they are %v: %v", lost, err)
+	}
+}

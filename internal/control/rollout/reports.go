@@ -64,8 +64,8 @@ type relayReport struct {
 
 	aggregates map[string]*aggregate        // by service
 	traffic    map[string][]*api.TrafficSum // by rollout or canary run
-	// unrecorded has the epochs of the relay's goals of services that the log lacks, or has as deleted.
-	unrecorded map[string]uint64
+	// unrecorded is by service.
+	unrecorded map[string]unrecordedGoal
 	// bytes is the size of all the aggregates. An honest relay's fit in one message, because its first summary
 	// carries them all.
 	bytes int

@@ -232,7 +232,7 @@ func (s sum) aggregate(goal *api.Goal, shareOfTroubles float64) *api.Aggregate {
 		return cmp.Or(rank[a.build]-rank[b.build], cmp.Compare(a.build, b.build), cmp.Compare(a.region, b.region))
 	})
 
-	t := &api.Aggregate{Service: goal.Service, GoalEpoch: goal.Epoch}
+	t := &api.Aggregate{Service: goal.Service, GoalEpoch: goal.Epoch, GoalDeleted: goal.Deleted}
 	for _, f := range facts[:min(len(facts), maxAggregateEntries)] {
 		t.Facts = append(t.Facts, &api.FactSet{
 			Fact: &api.Fact{Kind: f.kind, Subject: f.subject, Count: f.count}, Hosts: fleet.EncodeHosts(s.facts[f]),
