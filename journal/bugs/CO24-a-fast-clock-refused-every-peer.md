@@ -17,3 +17,5 @@ To check no dates at all was simpler, but would have let a key that lapsed years
 **Controllers.** One whose clock was over nine months fast refused its peers, relays and stores, so a majority with such clocks elected nobody. It now ignores the dates of any server whose key its member list names.
 That gives a thief nothing, since such a key can renew a lapsed certificate anyway. To bound the clock by the controller's own certificate would not work, because it issues that by the same clock.
 It still judges operators by its clock. The test is `TestAControllerWithAFastClockAcceptsTheServersOfItsMemberList`, in virtual time. This form was not played on real processes.
+**Operators.** Controllers with such clocks refused an operator whose certificate was good, so nobody could order a rollback. The command line renewed only if its own clock said so.
+A controller now marks that refusal. The client asks the others, and then renews, which a key on record may always do. The test is `fast-controllers.txtar`, on real processes. A certificate that such a leader issues lasts longer by its clock's error.

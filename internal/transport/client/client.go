@@ -141,12 +141,13 @@ type failure struct {
 	recorded bool // nor will any other attempt with its key
 	answered bool // the error came from a controller, not from the network
 	founding bool // that controller has not had a leader yet
+	lapsed   bool // by that controller's clock, which may be fast, the certificate has expired
 }
 
 // transient reports whether a retry, on another controller or later, may succeed.
 func (f *failure) transient() bool {
 	if f.answered {
-		return f.code == connect.CodeUnavailable || f.code == connect.CodeDeadlineExceeded || f.code == connect.CodeCanceled
+		return f.lapsed || f.code == connect.CodeUnavailable || f.code == connect.CodeDeadlineExceeded || f.code == connect.CodeCanceled
 	}
 	return f.code == connect.CodeUnavailable
 }
@@ -164,7 +165,7 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		hasKey := ensureKey(request.Any().(proto.Message))
 		isOrder := hasKey || slices.Contains(ordersWithoutKey, request.Spec().Procedure)
-		began, fateUnknown := time.Now(), false
+		began, fateUnknown, lapsed := time.Now(), false, false
 		best := &failure{code: connect.CodeUnavailable, err: errors.New("the member list names no controller")}
 		for round := 0; ; round++ {
 			for _, to := range c.candidates() {
@@ -181,6 +182,7 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 					return nil, f.callError(fateUnknown)
 				}
 				c.skip(to)
+				lapsed = lapsed || f.lapsed
 				// "No majority", from a controller, tells more than "connection refused".
 				if f.answered || !best.answered {
 					best = f
@@ -189,9 +191,9 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 					return nil, best.callError(fateUnknown)
 				}
 			}
-			if round == 0 && c.id != nil && !c.pinned && c.id.Superseded() &&
+			if round == 0 && c.id != nil && !c.pinned && (lapsed || c.id.Superseded()) &&
 				request.Spec().Procedure != apiconnect.MembershipRenewProcedure {
-				_ = c.RenewNow(ctx, "") // The certificate's root may have been retired. The next round shows.
+				_ = c.RenewNow(ctx, "") // The next round shows whether the certificate was what failed.
 				c.Close()
 			}
 			patience := c.Patience
@@ -256,6 +258,7 @@ func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyReq
 	f := &failure{code: connect.CodeOf(err), refused: Refused(err) || !connected.Load(), answered: connect.IsWireError(err)}
 	if e, ok := errors.AsType[*connect.Error](err); ok {
 		f.founding = e.Meta().Get(wire.FoundingHeader) != ""
+		f.lapsed = e.Meta().Get(wire.OutOfDateHeader) != ""
 		f.recorded = e.Meta().Get(wire.RecordedHeader) != ""
 	}
 	switch {

@@ -53,6 +53,9 @@ var httpProtocols = []string{"h2", "http/1.1"}
 // RecordedHeader marks a refusal that is on record under the order's key, so that no other attempt can be carried out either.
 const RecordedHeader = "Fleetwave-Recorded"
 
+// OutOfDateHeader marks the refusal of a certificate that has lapsed by the server's clock, which may be the wrong one.
+const OutOfDateHeader = "Fleetwave-Out-Of-Date"
+
 // NotDurableHeader marks the error of a leader that has the answer to a read, but may not show it yet.
 const NotDurableHeader = "Fleetwave-Not-Durable"
 
@@ -172,6 +175,9 @@ func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// The client tries again: with a renewed certificate, or through a controller that has not just been removed.
 		if errors.Is(err, identity.ErrRetired) || errors.Is(err, identity.ErrRevoked) && claimsToBeController(r) {
 			code = connect.CodeUnavailable
+		}
+		if errors.Is(err, identity.ErrOutOfDate) {
+			w.Header().Set(OutOfDateHeader, "true")
 		}
 		w.Header().Set("Connection", "close")
 		refuse(w, r, code, err)
