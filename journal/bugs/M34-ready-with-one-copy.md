@@ -14,6 +14,13 @@
 
 **Test.** `rollout.TestNoRolloutOpensOnTheLastWordOfAStoreThatIsGone`
 
+## It is no longer shown as ready
+
+A store whose connection broke ten seconds ago may have lost its disk, or may be connecting to a new leader. That had been given as proof that no fix exists, but it only rules out a right guess, and "not ready" is safe in both.
+So `GetBuild`, by which `publish` and builders wait, says ready only while stores of two regions are in reach. The record keeps its 30 s, so that no train starts again.
+After a failover no build is shown as ready until the stores have connected. The test is `TestABuildIsNotShownAsReadyOnTheLastWordOfAStoreThatIsGone`.
+
 ## Why the rest has no fix
 
-A store whose connection broke ten seconds ago may have lost its disk, or may be connecting to a new leader. A chunk that nobody has read since it was written may be sound or spoilt. In each pair the leader has heard the same. `knownbugs/run M34` shows the first.
+A store that has been silent for under 4 s may be slow or gone. A chunk that nobody has read since it was written may be sound or spoilt. In each pair the leader has heard the same.
+To hold an open rollout for a lost store would roll sound builds back at their deadline, and make no second copy. `knownbugs/run M34` shows that it goes on.
