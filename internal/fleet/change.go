@@ -127,6 +127,11 @@ func GroupEpoch(g *api.Goal, group string) uint64 {
 
 // UnchangedSince returns what the field of that name must hold in a goal that follows the old one.
 func UnchangedSince(old, next *api.Goal) map[string]uint64 {
+	if old == nil {
+		return nil
+	}
+	old = ShallowCopy(old)
+	old.Stops = next.Stops // These void no permit. Otherwise none could be granted while a freeze or a pause is not durable.
 	if !SameButForAssignments(old, next) {
 		return nil
 	}
@@ -156,6 +161,7 @@ func SameButForAssignments(a, b *api.Goal) bool {
 	a.Epoch, a.UnchangedSince, a.Assignments = 0, nil, nil
 	b.Epoch, b.UnchangedSince, b.Assignments = 0, nil, nil
 	b.RecentBars, b.RecentSuccesses = a.RecentBars, a.RecentSuccesses // These concern no host.
+	b.RunningPolicy, b.RunningComparisons = a.RunningPolicy, a.RunningComparisons
 	return proto.Equal(a, b)
 }
 

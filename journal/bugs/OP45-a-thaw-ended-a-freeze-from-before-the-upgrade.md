@@ -6,7 +6,7 @@
 
 **Cause.** 0.3.0 named the operator only at the start of the reason.
 
-**Fix.** The next freeze takes the name from there.
+**Fix.** The next freeze takes the name from there. At first that missed the freeze of a rollback or an abort, whose reason begins with the rollout.
 
 **Cost.** None.
 

@@ -131,3 +131,15 @@ func TestAWaveThatIsNotDurableGetsNoPermitWithARollback(t *testing.T) {
 		t.Errorf("the candidate may start: %v; hosts have %v", r.granted(v3.Release), r.goal)
 	}
 }
+
+func TestAFreezeThatIsNotDurableWithholdsNoPermit(t *testing.T) {
+	r := newRig(t, 3, nil)
+	v1 := r.ship("v1")
+	wantSuccess(t, r.ending(v1))
+	r.runFor(2 * time.Second)
+	r.loseTheStores()
+	r.Must(&api.Command{Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "the stores are down"}}})
+	if r.runFor(20 * time.Second); !r.granted(v1.Release) {
+		t.Error("the stable release may not start")
+	}
+}

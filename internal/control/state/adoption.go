@@ -51,7 +51,7 @@ func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
 	s.refillGates(svc)
 	svc.StopFirstThrough = last.StopFirstThrough
 	if inRollout >= 0 {
-		s.adoptRollout(svc, inRollout, stages)
+		s.adoptRollout(svc, cmd, last, inRollout, stages)
 	}
 	s.keepSettings(svc, last, recorded)
 	s.placeForgottenHosts(svc, stages)
@@ -264,12 +264,16 @@ func (s *State) recordLostSuccess(svc *Service, stage int, r, previous *api.Rele
 	return rollout.Release
 }
 
-// adoptRollout lets the rollout that is running in the goal go on, under the policy on record. Its deadline and its bake begin anew.
-func (s *State) adoptRollout(svc *Service, stage int, stages []*stageInGoal) {
+// adoptRollout lets the rollout that is running in the goal go on, or pauses it if its checks are lost. Its deadline and its bake begin anew.
+func (s *State) adoptRollout(svc *Service, keep *api.Command, last *api.Goal, stage int, stages []*stageInGoal) {
 	release, counted := stages[stage].wave.Release, s.CountedIn(svc, stage)
 	s.adoptBuild(svc, release)
 	r := s.lostRollout(svc, stage, release, svc.StableIn(stage))
-	r.Policy, r.SettingsOnly = svc.Spec.Policy, stage == 0 && release.Build == r.Previous.GetBuild()
+	policy, lacks := svc.lostPolicy(last)
+	if lacks != "" {
+		r.PausedBy = keep.By + ": the controllers have lost its " + lacks + ", and it would be checked less than was meant"
+	}
+	r.Policy, r.SettingsOnly = policy, stage == 0 && release.Build == r.Previous.GetBuild()
 	r.CountedHosts, r.HostCount = fleet.EncodeHosts(counted), uint32(counted.GetCardinality())
 	r.CanaryHosts = encodeIfAny(roaring.And(s.outOfCountAsCanaries(svc), s.HostsIn(svc, stage)))
 	r.IgnoredHosts = encodeIfAny(svc.ignoredAmong(s.countableIn(svc, stage)))

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -9,6 +10,9 @@ import (
 )
 
 const maxFreezers, maxReasonsBytes = 8, 4000
+
+// operatorInReason finds who ordered a freeze, a rollback or an abort that 0.3.0 recorded. It named them only in the reason.
+var operatorInReason = regexp.MustCompile(`^(?:rollout \S+ was (?:rolled back|aborted) by )?(\S+?)(?:: |$)`)
 
 // withReason adds a reason before those that still hold.
 func withReason(reasons, reason string) string {
@@ -26,8 +30,8 @@ func withReason(reasons, reason string) string {
 func (svc *Service) addFreeze(operator, reason string) {
 	if svc.FrozenBecause == "" {
 		svc.FrozenBy = nil
-	} else if name, _, _ := strings.Cut(svc.FrozenBecause, ": "); svc.FrozenBy == nil && !strings.Contains(name, " ") {
-		svc.FrozenBy = []string{name} // A freeze that 0.3.0 recorded names its operator only there.
+	} else if named := operatorInReason.FindStringSubmatch(svc.FrozenBecause); svc.FrozenBy == nil && named != nil {
+		svc.FrozenBy = named[1:]
 	}
 	svc.FrozenBecause, svc.DespiteFreezeSequence = withReason(svc.FrozenBecause, reason), 0
 	if svc.Loss != nil {

@@ -38,6 +38,7 @@ func (s *State) refresh(svc *Service) {
 	goal.UnchangedSince = svc.Goal.GetUnchangedSince()
 	goal.Reissued = svc.Goal.GetReissued()
 	goal.RecentBars, goal.RecentSuccesses = svc.Goal.GetRecentBars(), svc.Goal.GetRecentSuccesses() // These alone are worth no new goal.
+	goal.RunningPolicy, goal.RunningComparisons = svc.Goal.GetRunningPolicy(), svc.Goal.GetRunningComparisons()
 	if svc.Goal == nil {
 		goal.Reissued = s.data.Serial
 	}
@@ -46,6 +47,7 @@ func (s *State) refresh(svc *Service) {
 			s.data.Serial++ // The epoch in between is for fleet.Dismissal.
 		}
 		goal.Epoch, goal.RecentBars, goal.RecentSuccesses = s.data.Serial, svc.recentBars(), svc.recentSuccesses()
+		goal.RunningPolicy, goal.RunningComparisons = svc.runningPolicy()
 		goal.UnchangedSince = fleet.UnchangedSince(svc.Goal, goal)
 		svc.Goal = goal
 	}

@@ -44,11 +44,16 @@ func TestARolloutInTheBackupKeepsNoHostFromItsLaterLabels(t *testing.T) {
 }
 
 func TestAFreezeThatTheLastReleaseRecordedIsNotEndedWithAnothers(t *testing.T) {
-	l := New(t, 1, nil)
-	l.Svc().FrozenBecause = "ann: a migration is running"
-	l.Must(&api.Command{By: "bob", Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "for a moment"}}})
-	if l.Do(&api.Command{By: "bob", Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}}).Err == nil {
-		t.Error("both have ended")
+	for reason, isAnothers := range map[string]bool{
+		"ann: a migration is running": true, "rollout r1 was rolled back by ann": true, "rollout r1 was aborted by ann: too slow": true,
+		"rollout r1 was rolled back by bob: too slow": false,
+	} {
+		l := New(t, 1, nil)
+		l.Svc().FrozenBecause = reason
+		l.Must(&api.Command{By: "bob", Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "for a moment"}}})
+		if err := l.Do(&api.Command{By: "bob", Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}}).Err; (err != nil) != isAnothers {
+			t.Errorf("after %q, the thaw gave %v", reason, err)
+		}
 	}
 }
 
