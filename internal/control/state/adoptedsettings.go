@@ -82,10 +82,10 @@ func (s *State) keepSettings(svc *Service, last *api.Goal, recorded recordSummar
 		}
 	}
 
-	// The newest file becomes the service's own, unless it needs a secret of which no version is left.
+	// The newest file becomes the service's own.
 	if file := svc.latestApplied(); file != nil && !sameFile(file.Run, svc.Spec.Run) {
 		spec := proto.CloneOf(svc.Spec)
-		if spec.Run = proto.CloneOf(file.Run); fleet.PinSecrets(spec, s.data.Secrets) == nil {
+		if spec.Run = proto.CloneOf(file.Run); pinKeptSecrets(spec, s.data.Secrets) == nil {
 			svc.Spec = spec
 		}
 	}
@@ -169,6 +169,17 @@ func (s *State) queueSecretsSetAfterLoss(svc *Service) {
 				&api.SettingsChange{Secret: &api.SecretRef{Name: secret.Name, Version: secret.Version, Id: secret.Id}})
 		}
 	}
+}
+
+// pinKeptSecrets is fleet.PinSecrets for a file that has been accepted before. A secret of which only hosts still have a version stays as it is.
+func pinKeptSecrets(spec *api.Service, kept []*api.Secret) error {
+	var lost []*api.Secret
+	for _, ref := range fleet.SecretRefs(spec.Run) {
+		if ref.Id != "" && fleet.NewestSecret(kept, spec.Name, ref.Name) == nil {
+			lost = append(lost, &api.Secret{Service: spec.Name, Name: ref.Name, Version: ref.Version, Id: ref.Id})
+		}
+	}
+	return fleet.PinSecrets(spec, append(lost, kept...))
 }
 
 // pinLostSecrets points references at the versions that only hosts still have, where those are the newest.

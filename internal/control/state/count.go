@@ -80,7 +80,8 @@ func (s *State) relabel(by string, n *api.Node, change *api.ChangeNodeRequest) e
 	if err := fleet.CheckNode(n); err != nil {
 		return reject(Invalid, "%v", err)
 	}
-	if err := s.checkStaysInStage(n, change.Reason == labelsWereLost); err != nil {
+	// To refuse labels that a host had before a restore would leave it in the same stage, and lose them too.
+	if err := s.checkStaysInStage(n); err != nil && change.Reason != labelsWereLost {
 		return err
 	}
 	n.LabelsVersion = s.data.Serial + 1

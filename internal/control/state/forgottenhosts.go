@@ -10,22 +10,30 @@ import (
 // ForgottenHost returns the record for the holder of a certificate, if that is a host which enrolled, or enrolled again, in entries that
 // have been lost, and nothing has taken its place. Otherwise it returns nil.
 func (s *State) ForgottenHost(who *api.Node) *api.Node {
-	// A thief of the fleet's former keys can make any certificate.
-	genuine := who.GetRole() == api.Role_ROLE_HOST && who.Generation == s.data.MemberList.Keys.GetGeneration()
-	if !genuine || s.Revoked(who.PublicKey) || s.revoked.serials.Contains(fleet.KeySerial(who)) || checkNode(who) != nil {
+	known := who.GetRole() == api.Role_ROLE_HOST && who.Generation <= s.data.MemberList.Keys.GetGeneration()
+	if !known || s.Revoked(who.PublicKey) || s.revoked.serials.Contains(fleet.KeySerial(who)) || checkNode(who) != nil {
 		return nil
 	}
 	old := s.byName[who.Name]
 	isNew := old == nil && who.Number > 0 && who.Number <= s.data.SpentHostNumbers && s.Host(who.Number) == nil
 	hasNewKey := s.mayHaveALostKey(old) && old.Number == who.Number && old.KeySerial < who.KeySerial
+	serial := who.KeySerial
+	if s.mayBeForged(who) { // Its key will be revoked, which must hit nobody else.
+		isNew, hasNewKey, serial = isNew && s.serialsOf[string(who.PublicKey)] == nil, false, 0
+	}
 	if !isNew && !hasNewKey {
 		return nil
 	}
 	return &api.Node{
 		Name: who.Name, Role: who.Role, Region: who.Region, Rack: who.Rack, Address: who.Address, Number: who.Number,
-		Labels: who.Labels, LabelsVersion: who.LabelsVersion, PublicKey: who.PublicKey, KeySerial: who.KeySerial,
+		Labels: who.Labels, LabelsVersion: who.LabelsVersion, PublicKey: who.PublicKey, KeySerial: serial,
 		ExcludedBecause: old.GetExcludedBecause(), Retired: old.GetRetired() && !s.predatesLossOf(old, who),
 	}
+}
+
+// mayBeForged reports whether a certificate is under the fleet's former keys, whose thief can make any.
+func (s *State) mayBeForged(who *api.Node) bool {
+	return who.Generation < s.data.MemberList.Keys.GetGeneration()
 }
 
 // predatesLossOf reports whether a record is from before the restore that forgot a key, and so older than that key.
@@ -47,6 +55,11 @@ func (s *State) recoverHost(who *api.Node) {
 	}
 	if s.putNode(n); n.Retired {
 		s.revoke(n)
+		return
+	}
+	if s.mayBeForged(who) { // It counts, so that it is missed until it has enrolled again.
+		s.revoke(n)
+		s.recordRoutine(n.Name, "is on record again after a restore, but must enrol again, since only the former keys have signed its certificate")
 		return
 	}
 	s.recordRoutine(n.Name, "is on record again as a host in %s, after a restore had forgotten it", n.Region)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func TestAHostThatReturnedFromRetirementAfterTheBackupComesBackOnRecord(t *testing.T) {
@@ -65,5 +66,45 @@ func TestEnrollingAgainUndoesNoLabelsThatLackAVersion(t *testing.T) {
 	l.Node("h1").LabelsVersion = 0 // as 0.2.0 left it
 	if _, err := enrolWith(l, &api.Token{Role: api.Role_ROLE_HOST}, &api.Node{Name: "h1", Region: "a", Address: "h1:1", PublicKey: Hash("new")}); err == nil {
 		t.Error("it has lost its labels")
+	}
+}
+
+func TestAForgottenHostThatMissedARotationCountsAndMustEnrolAgain(t *testing.T) {
+	l := New(t, 1, nil)
+	var newer *api.Node
+	restoredAfter(l, func() {
+		l.Enrol(api.Role_ROLE_HOST, &api.Node{Name: "newer", Region: "a"})
+		newer = proto.CloneOf(l.Node("newer"))
+	})
+	l.Must(&api.Command{Kind: &api.Command_RotateKeys{RotateKeys: &api.Keys{Generation: 1}}})
+	store := l.Node("store-a")
+	forged := &api.Node{Name: "forged", Role: newer.Role, Region: "a", Address: "forged:1", Number: newer.Number + 1, PublicKey: store.PublicKey}
+	l.Must(&api.Command{Kind: &api.Command_Introduce{Introduce: forged}})
+	newer.KeySerial = store.KeySerial
+	l.Must(&api.Command{Kind: &api.Command_Introduce{Introduce: newer}})
+	if l.Node("newer") == nil || !l.Revoked(newer.PublicKey) || !l.Countable(l.Svc()).Contains(newer.Number) {
+		t.Errorf("its record is %v, and its key is revoked: %v", l.Node("newer"), l.Revoked(newer.PublicKey))
+	}
+	if fleet.ListRevokes(l.MemberList(), store) || l.Revoked(store.PublicKey) {
+		t.Error("a forged certificate has shut a store out")
+	}
+}
+
+func TestAHostThatReturnsDuringARolloutKeepsItsLostLabels(t *testing.T) {
+	l := New(t, 4, nil)
+	early := change("h1", api.ChangeNodeRequest_ACTION_LABEL)
+	early.GetChangeNode().SetLabels = map[string]string{"ring": "early"}
+	l.Must(early)
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Stages = []*api.RolloutStage{{Name: "first", Hosts: &api.Selector{Labels: map[string]*api.Values{"ring": {AnyOf: []string{"early"}}}}}, {Name: "rest"}}
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	certified := proto.CloneOf(l.Node("h1"))
+	certified.Labels, certified.LabelsVersion = map[string]string{"tier": "db"}, certified.LabelsVersion+10
+	kept(l, restoredAfter(l, func() {}))
+	l.Publish("v1")
+	l.Must(Start("v1"))
+
+	if l.Must(&api.Command{Kind: &api.Command_ChangeNode{ChangeNode: l.LostLabels(certified)}}); l.Node("h1").Labels["tier"] != "db" {
+		t.Errorf("its labels are %v", l.Node("h1").Labels)
 	}
 }

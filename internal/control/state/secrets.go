@@ -45,7 +45,7 @@ func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
 	} else if svc != nil {
 		secret.Version = max(secret.Version, svc.highestVersion(secret.Name)+1)
 		spec := proto.CloneOf(svc.Spec)
-		if err := fleet.PinSecrets(spec, secrets); err != nil {
+		if err := pinKeptSecrets(spec, secrets); err != nil {
 			return reject(Invalid, "%v", err)
 		}
 		svc.pinLostSecrets(spec.Run, secrets)

@@ -104,11 +104,11 @@ func (s *State) offRecord(hosts *roaring.Bitmap) *roaring.Bitmap {
 }
 
 // checkStaysInStage refuses labels that put a host in a later stage than that of a rollout which counts it. It would get that release
-// without the gate. If it had them before a restore, the rollout on record had ended by then.
-func (s *State) checkStaysInStage(host *api.Node, hadThemBefore bool) error {
+// without the gate.
+func (s *State) checkStaysInStage(host *api.Node) error {
 	for _, svc := range s.Services() {
 		r := svc.Running()
-		if r == nil || hadThemBefore && svc.Loss != nil || int(r.StageIndex) == svc.lastStage() || !fleet.Selects(svc.Spec.Hosts, host) {
+		if r == nil || int(r.StageIndex) == svc.lastStage() || !fleet.Selects(svc.Spec.Hosts, host) {
 			continue
 		}
 		counted := Hosts(r.CountedHosts).Contains(host.Number) || Hosts(r.IgnoredHosts).Contains(host.Number)
