@@ -418,3 +418,30 @@ func (r *record) goodBuild(h *instance, t moment) string {
 	}
 	return newest.Build
 }
+
+// P8: a host that is cut off and loses power starts the good build that it was serving, and no older one. It is judged only if those are
+// the first faults that it has met, and only for as long as it would wait for that build to be made again from its disk.
+func (r *record) powerCutsLoseNoGoodBuild() {
+	for _, h := range r.instances {
+		for i, p := range h.processes {
+			first, booted, isolated, harmed := never, never, false, false
+			for _, f := range r.faults {
+				if f.on(h.Name) && f.began < p.started {
+					first, harmed = min(first, f.began), harmed || !f.is([]string{scenario.Isolate, scenario.PowerLoss})
+					if isolated = isolated || f.Spec.Do == scenario.Isolate && f.surelyAt(p.forked); f.Spec.Do == scenario.PowerLoss {
+						booted = f.lifting
+					}
+				}
+			}
+			if i == 0 || harmed || !isolated || booted == never || p.forked > booted+fetchPatience {
+				continue
+			}
+			last := h.processes[i-1]
+			wasSound := last.started < first && last.failed == never && last.signalled == never
+			if wasSound && p.Build != last.Build && r.goodBuild(h, first) == last.Build && r.goodBuild(h, p.forked) == last.Build {
+				r.violation("P8", "%s lost power while it was cut off, and at %v started build %s of %s in place of its last good one, %s",
+					h.Name, p.started, short(p.Build), h.service, short(last.Build))
+			}
+		}
+	}
+}

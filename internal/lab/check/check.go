@@ -42,6 +42,7 @@ var rules = []func(*record){
 	(*record).onlyOrderedSettingsRollOut,       // P8
 	(*record).noMajorityNoChange,               // P8
 	(*record).hostsRecover,                     // P8
+	(*record).powerCutsLoseNoGoodBuild,         // P8
 	(*record).commitsArrive,                    // P9
 	(*record).badBuildsStopAtTheCanaries,       // P9
 	(*record).everyCulpritIsFound,              // P9

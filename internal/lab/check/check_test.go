@@ -21,6 +21,9 @@ func TestStories(t *testing.T) {
 	s := newStory
 	shipped := func() *story { return s().ship(10, "new").runs(11, "new", h1, h2).succeeds(15, "new") }
 	trying := func(build string) *story { return s().ship(10, build).runs(11, build, h1) }
+	losesPower := func() *story {
+		return shipped().fault(19, 90, isolate, host, h1).fault(20, 21, scenario.PowerLoss, host, h1).fails(20)
+	}
 	crashed := func() *story { return trying("bad").logs(12, history.Crashed, "bad", h1) }
 	wave := func(number uint32) *story {
 		hosts, _ := roaring.BitmapOf(number).MarshalBinary()
@@ -230,13 +233,15 @@ func TestStories(t *testing.T) {
 		"the candidate made anew":        {read(restoredEpoch(timedOut(), 13, ok), 14, nil), "P7.*not ready"},
 		"made anew and run too soon":     {read(restoredEpoch(timedOut().runs(21, "new", h1), 20, ok), 22, nil), "(?s).*P7.*not ready"},
 
-		"a refused ship that runs":   {appears(refused), "P8.*refused"},
-		"a ship in doubt that runs":  {appears(unknown), ""},
-		"a ship without a majority":  {s().noMajority(8, 12).ship(10, "new").timesOut(20, "new"), "P8.*no majority"},
-		"a refusal":                  {s().noMajority(8, 30).put(20, "a", refused), ""},
-		"doubt for a refusal":        {s().noMajority(8, 30).put(20, "a", unknown), "P8.*had no majority"},
-		"a refused write that is in": {s().put(10, "a", refused).get(11, "a"), "P8.*was refused.*\nP10"},
-		"a cut-off host stays down":  {s().fault(10, 90, isolate, host, h1).fault(11, 12, kill, host, h1).fails(11).runs(91, "old", h1), "P8.*nothing healthy"},
+		"a refused ship that runs":    {appears(refused), "P8.*refused"},
+		"a ship in doubt that runs":   {appears(unknown), ""},
+		"a ship without a majority":   {s().noMajority(8, 12).ship(10, "new").timesOut(20, "new"), "P8.*no majority"},
+		"a refusal":                   {s().noMajority(8, 30).put(20, "a", refused), ""},
+		"doubt for a refusal":         {s().noMajority(8, 30).put(20, "a", unknown), "P8.*had no majority"},
+		"a refused write that is in":  {s().put(10, "a", refused).get(11, "a"), "P8.*was refused.*\nP10"},
+		"a power cut keeps the build": {losesPower().runs(27, "new", h1), ""},
+		"a power cut loses it":        {losesPower().runs(27, "old", h1), "P8.*in place of its last good"},
+		"a cut-off host stays down":   {s().fault(10, 90, isolate, host, h1).fault(11, 12, kill, host, h1).fails(11).runs(91, "old", h1), "P8.*nothing healthy"},
 
 		"a commit in a later train":          {s().merges(10, "a").merges(11, "b").train(20, "b").heals(90, "b"), ""},
 		"a late commit":                      {s().merges(10, "a").train(60, "a"), "P9.*due by 50"},
