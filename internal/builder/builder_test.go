@@ -66,7 +66,7 @@ func newWorld(t *testing.T) *world {
 		claimed: map[string]bool{}, finished: map[string]*api.FinishCommitRequest{}, builds: map[string]string{},
 	}
 	w.service = &api.Service{
-		Name: "web", Source: &api.Source{Repository: w.repo, BuildCommand: "set +e; . ./build", Output: "out", PollMs: 20},
+		Name: "web", Source: &api.Source{Repository: w.repo, BuildCommand: ". ./build", Output: "out", PollMs: 20},
 	}
 	fleet.FillDefaults(w.service)
 	w.git("init", "-b", "main")
@@ -474,7 +474,7 @@ func TestABuildUserCannotReadTheBuildersSecrets(t *testing.T) {
 	os.WriteFile(key, []byte("secret"), 0o600)
 	b := w.builder(Config{DataDir: data, BuildUser: "nobody"})
 	for range 2 { // cold, then warm
-		if got := w.outcome(b, w.script("touch ~/cache && { id -un; cat "+key+"; true; } > out")); got != "built: nobody" {
+		if got := w.outcome(b, w.script("set +e; touch ~/cache && { id -un; cat "+key+"; true; } > out")); got != "built: nobody" {
 			t.Error(got)
 		}
 	}

@@ -15,8 +15,8 @@ func TestAFullDiskIsNotBlamedOnTheCommit(t *testing.T) {
 	defer unix.Unmount(data, unix.MNT_DETACH)
 	b := w.builder(Config{DataDir: data})
 	// Each command says nothing, and frees the space again, as a compiler that cleans up after itself does.
-	const fillBytes = "cat /dev/zero > big 2>/dev/null; sleep 2; rm big; false"
-	const fillInodes = "mkdir many; (cd many; seq 2000 | xargs touch 2>/dev/null); sleep 2; rm -r many; false"
+	const fillBytes = "set +e; cat /dev/zero > big 2>/dev/null; sleep 2; rm big; false"
+	const fillInodes = "set +e; mkdir many; (cd many; seq 2000 | xargs touch 2>/dev/null); sleep 2; rm -r many; false"
 	for _, script := range []string{fillBytes, fillInodes} {
 		if got := w.outcome(b, w.script(script)); !strings.HasPrefix(got, "let go: the build command failed with this builder's disk full") {
 			t.Errorf("%q gave %q", script, got)

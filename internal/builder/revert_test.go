@@ -272,7 +272,7 @@ func TestARevertIsPushedWithACredentialThatNoBuildCanRead(t *testing.T) {
 	revert()
 	w.expectBranch("sound", job.Culprit.Commit)
 
-	spy := w.change("build", "(ls ..; env; cat ../token ../mirror.git/config ../mirror.git/hooks/* /proc/*/environ) > out 2>&1; true")
+	spy := w.change("build", "set +e; (ls ..; env; cat ../token ../mirror.git/config ../mirror.git/hooks/* /proc/*/environ) > out 2>&1; true")
 	if got := w.buildAs(b, "web", spy); strings.Contains(got, "s3cret") || !strings.Contains(got, "token: Permission denied") {
 		t.Errorf("a build saw:\n%s", got)
 	}
