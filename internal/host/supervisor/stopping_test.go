@@ -95,6 +95,25 @@ func TestAnIdleClientPutsOffTheSignalOnlyBriefly(t *testing.T) {
 	}
 }
 
+func TestWhatIsLeftOfAProgramThatDiesJustBeforeItsAdoptionMaySave(t *testing.T) {
+	r := newDataRig(t, api.Run_FRONT_NONE)
+	r.run.DrainMs = time.Hour.Milliseconds()
+	r.serve([]string{"sh", "-c", `sh -c "$0" & wait`, savesUntilTold[2] + " >../saved"})
+	r.awaitSignals(0)
+	if err := os.WriteFile(r.dir+"/lose-survivor", nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	r.killSupervisor()
+	r.awaitSignals(1)
+	if err := os.WriteFile(r.build+"/go", nil, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	supervisortest.Eventually(r, "it has saved", func() bool {
+		_, err := os.Stat(r.build + "/../saved")
+		return err == nil
+	})
+}
+
 func TestARepeatedStopWithoutASupervisorSignalsOnce(t *testing.T) {
 	r := newDataRig(t, api.Run_FRONT_NONE)
 	p := r.serve(savesUntilTold)
