@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/internal/lab/chaos"
+	"github.com/fleetwave/fleetwave/internal/lab/day"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
 )
@@ -33,7 +34,11 @@ func chaosCommand() *cobra.Command {
 	stages := c.Flags().Bool("stages", false, "add a service with three stages, a soak and an approval")
 	memory := c.Flags().Float64("host-memory-mb", 0, "give hosts this much memory to assemble builds in; 20 is sometimes too little")
 	mixed := c.Flags().Bool("mixed", false, "short for --outages --settings --untidy-git --canaries --stages")
+	ordinary := c.Flags().Bool("day", false, "instead, play the seed's ordinary day, and hold it against what operators were told")
 	upgrade := c.Flags().String("upgrade-to", "", "the `binary` that the upgrade task installs (default: the one under test)")
+	for _, other := range []string{"minutes", "chores", "slow-shippers", "outages", "settings", "untidy-git", "canaries", "stages", "mixed"} {
+		c.MarkFlagsMutuallyExclusive("day", other)
+	}
 	c.RunE = func(*cobra.Command, []string) error {
 		if *mixed {
 			options.Outages, options.Settings, options.UntidyGit, *canaries, *stages = true, true, true, true, true
@@ -54,6 +59,9 @@ func chaosCommand() *cobra.Command {
 			options.Tasks = chaos.TaskNames()
 		}
 		return flags.sandboxed(s, func(ctx context.Context, config testbed.Config) (*result.Result, error) {
+			if *ordinary {
+				return chaos.RunDay(ctx, config, day.Draw(*seed))
+			}
 			config.Upgrade = *upgrade
 			return chaos.Run(ctx, config, options)
 		})

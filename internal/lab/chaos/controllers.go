@@ -253,9 +253,17 @@ func (c *maintainer) destroy(nodes []*testbed.Node) (restart func() error, err e
 	return c.inject(scenario.Fault{Do: scenario.Wipe}, nodes...)
 }
 
-// restoreAt runs `fleetwave restore` at one controller, starts the others if they are down, and promotes each to a voter
-// again.
+// restoreAt is restoreOnly, after which hosts are sent to what is on record.
 func (c *maintainer) restoreAt(ctx context.Context, what string, at *testbed.Node, startOthers func() error, flags ...string) error {
+	if err := c.restoreOnly(ctx, what, at, startOthers, flags...); err != nil {
+		return err
+	}
+	return c.keepRecorded(ctx)
+}
+
+// restoreOnly runs `fleetwave restore` at one controller, starts the others if they are down, and promotes each to a voter
+// again.
+func (c *maintainer) restoreOnly(ctx context.Context, what string, at *testbed.Node, startOthers func() error, flags ...string) error {
 	reason, inDoubt := c.name("restoring-"), false
 	err := c.step(what, []string{at.Name}, func() error {
 		return testbed.Retry(ctx, recoveryTimeout, "a restore at "+at.Name, func() error {
@@ -281,7 +289,7 @@ func (c *maintainer) restoreAt(ctx context.Context, what string, at *testbed.Nod
 	if err != nil {
 		return err
 	}
-	return errors.Join(c.awaitAudit(ctx, reason), c.keepRecorded(ctx))
+	return c.awaitAudit(ctx, reason)
 }
 
 // keepRecorded sends the hosts of each service that waits for it to what the controllers have on record. It gives no last goal, so all

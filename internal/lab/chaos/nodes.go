@@ -18,9 +18,8 @@ import (
 // This file has the maintenance tasks of docs/PRODUCTION.md.
 
 const (
-	day = 24 * time.Hour
 	// A certificate lasts a year, and renews itself after three months.
-	year, renewalDue = 365 * day, 100 * day
+	year, renewalDue = 365 * 24 * time.Hour, 100 * 24 * time.Hour
 	renewalTakes     = 5 * time.Second
 )
 

@@ -57,6 +57,31 @@ var Morning = []Step{
 	{Pause: 3 * time.Second, Act: Merge}, {Act: Rest}, {Act: Approve}, {Act: Rest}, {Act: Backup},
 }
 
+// Dusk and Mending put right whatever a day has left. Between them, every held commit is to be freed.
+var (
+	Dusk    = inTurn(Step{Act: Keep}, Step{Act: ThawAnyway}, Step{Act: Rest}, Step{Act: Freeze})
+	Mending = inTurn(Step{Act: SetSecret}, Step{Act: SetSecret, Choice: 2}, Step{Act: ApplyMended}, Step{Act: MergeFix}, Step{Act: Rest}, Step{Act: ThawAnyway})
+)
+
+func inTurn(steps ...Step) []Step {
+	for i := range steps {
+		steps[i].Pause = time.Second
+	}
+	return steps
+}
+
+// Delays says how long after its step an order arrives, and its repeat if it has one. The order is given by its index among Orders.
+func (s Step) Delays(order int) []time.Duration {
+	const lateBy, repeatedAfter, colleagueAfter = 8 * time.Second, 12 * time.Second, 1500 * time.Millisecond
+	switch s.Manner {
+	case Late:
+		return []time.Duration{lateBy}
+	case Twice:
+		return []time.Duration{0, repeatedAfter}
+	}
+	return []time.Duration{time.Duration(order*(1+2*s.Choice)) * colleagueAfter}
+}
+
 // Orders returns the order of a step and, if it is given together with a colleague, theirs. It returns none if there is nothing to
 // give the order about. For a step that ships a new program, that must be the newest build.
 func (t *Team) Orders(step Step, sight Sight) (orders []told.Order) {

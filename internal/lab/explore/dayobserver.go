@@ -94,19 +94,9 @@ func (d *dayRun) view() told.View {
 	}
 	for stage := range max(1, len(svc.Spec.Stages)) {
 		h := d.hosts[slices.IndexFunc(d.hosts, func(h *host) bool { return h.stage() == stage })]
-		view.Stages = append(view.Stages, goodFor(svc.Goal, h))
+		view.Stages = append(view.Stages, told.GoodFor(svc.Goal, func(a *api.Assignment) bool { return state.Hosts(a.Hosts).Contains(h.Number) }))
 	}
 	return view
-}
-
-// goodFor returns the stable release of a host's stage, and its fallback.
-func goodFor(goal *api.Goal, h *host) *api.GoodReleases {
-	for _, a := range goal.GetAssignments() {
-		if a.Good != nil && (a.AllHosts || state.Hosts(a.Hosts).Contains(h.Number)) {
-			return a.Good
-		}
-	}
-	return &api.GoodReleases{Stable: goal.GetStable(), Fallback: goal.GetFallback()}
 }
 
 // A trueRepository is the told.Repository of a run.

@@ -2,7 +2,6 @@ package explore
 
 import (
 	"fmt"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -14,9 +13,6 @@ import (
 )
 
 // This file stands in for the command line and the controller's API, which turn a day's orders into commands.
-
-// These are how long after its step an order arrives that is late, that is a repeat, or that is a colleague's.
-const lateBy, repeatedAfter, colleagueAfter = 8 * time.Second, 12 * time.Second, 1500 * ms
 
 // order gives the order of a step, in its manner.
 func (d *dayRun) order(step day.Step) {
@@ -32,14 +28,7 @@ func (d *dayRun) order(step day.Step) {
 	}
 	for i, o := range d.team.Orders(step, sight) {
 		o.GivenAt = d.model.Now()
-		delays := []time.Duration{time.Duration(i*(1+2*step.Choice)) * colleagueAfter}
-		switch step.Manner {
-		case day.Late:
-			delays[0] = lateBy
-		case day.Twice:
-			delays = append(delays, repeatedAfter)
-		}
-		for _, delay := range delays {
+		for _, delay := range step.Delays(i) {
 			d.busyFor(delay)
 			d.after(delay, func() { d.send(o) })
 		}

@@ -252,25 +252,24 @@ func (d *dayRun) evening() {
 	if d.failed() {
 		return
 	}
-	step := func(act day.Act, choice int) day.Step { return day.Step{Pause: time.Second, Act: act, Choice: choice} }
-	d.play(step(day.Keep, 0), step(day.ThawAnyway, 0), step(day.Rest, 0), step(day.Freeze, 0))
+	d.play(day.Dusk...)
 	for _, id := range d.source.branch {
 		if held := d.heldCommits(); slices.Contains(held, id) {
 			d.play(day.Step{Act: day.Free, Choice: len(held) - 1 - slices.Index(held, id)})
 			d.wait(5 * time.Second)
 		}
 	}
-	d.play(step(day.SetSecret, 0), step(day.SetSecret, 2), step(day.ApplyMended, 0), step(day.MergeFix, 0), step(day.Rest, 0), step(day.ThawAnyway, 0))
+	d.play(day.Mending...)
 	arrived := func() bool {
 		if stages := d.service().Stages; d.service().Running() == nil && len(stages[len(stages)-1].Waiting) > 0 {
-			d.play(step(day.ApproveBuild, 0))
+			d.play(day.Step{Pause: time.Second, Act: day.ApproveBuild})
 		}
 		return !slices.ContainsFunc(d.hosts, func(h *host) bool { return h.serving().GetRelease().GetBuild() != d.source.tree().id })
 	}
 	if !d.waitUntil(30*time.Minute, arrived) && !d.failed() {
 		d.violate("commit-never-arrives", "%s is not on every host, and the service waits for %q", d.source.head.id, d.Log.Leader().Status(serviceName).WaitingFor)
 	}
-	d.play(step(day.Rest, 0))
+	d.play(day.Step{Pause: time.Second, Act: day.Rest})
 }
 
 func (d *dayRun) reportViolations() {

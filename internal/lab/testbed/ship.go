@@ -238,7 +238,14 @@ const (
 	buildCommand  = "build"
 	verifyCommand = "verify"
 	serveCommand  = "serve"
+	// ordinaryCommand builds the program of an ordinary day if it has arguments, and otherwise is that program.
+	ordinaryCommand = "ordinary"
 )
+
+// OrdinaryCommands returns the line of shell that builds the program of an ordinary day from src into out, and the command that runs it.
+func (b *Bed) OrdinaryCommands() (build string, run []string) {
+	return quote(b.lab) + " " + ordinaryCommand + " src out", []string{b.lab, ordinaryCommand}
+}
 
 // Internal runs the commands for which the lab starts its own binary, and reports whether the arguments named one.
 func Internal(args []string) (handled bool, err error) {
@@ -249,6 +256,10 @@ func Internal(args []string) (handled bool, err error) {
 		return true, program.Build(args[1], args[2], args[3])
 	case len(args) == 2 && args[0] == verifyCommand:
 		return true, program.Check(args[1])
+	case len(args) == 1 && args[0] == ordinaryCommand:
+		return true, program.ServeOrdinary()
+	case len(args) == 3 && args[0] == ordinaryCommand:
+		return true, program.BuildOrdinary(args[1], args[2])
 	case len(args) == 6 && args[0] == shipCommand:
 		var shipper scenario.Shipper
 		if err := json.Unmarshal([]byte(args[5]), &shipper); err != nil {

@@ -43,14 +43,14 @@ func (m *Model) followCommits(e event) {
 
 // checkContents requires that no rollout brings a held commit.
 func (m *Model) checkContents(r *api.Rollout, byTrain bool) {
-	next, _ := m.repository.Changes(r.Release.Build)
+	next, ofCommit := m.repository.Changes(r.Release.Build)
 	live, _ := m.repository.Changes(r.Previous.GetBuild())
 	for _, commit := range without(next, live) {
 		if m.held[commit] != 0 {
 			m.violate("held-commit-ships", "rollout %s brings %s", r.Id, commit)
 		}
 	}
-	if byTrain {
+	if byTrain && ofCommit {
 		m.checkTrain(r, next, live)
 	}
 }

@@ -48,6 +48,16 @@ type View struct {
 	Stages []*api.GoodReleases
 }
 
+// GoodFor returns the stable release of a host's stage, and its fallback. listsHost reports whether an assignment names that host.
+func GoodFor(goal *api.Goal, listsHost func(*api.Assignment) bool) *api.GoodReleases {
+	for _, a := range goal.GetAssignments() {
+		if a.Good != nil && (a.AllHosts || listsHost(a)) {
+			return a.Good
+		}
+	}
+	return &api.GoodReleases{Stable: goal.GetStable(), Fallback: goal.GetFallback()}
+}
+
 // Running returns the rollout that has not ended, or nil.
 func (v View) Running() *api.Rollout { return v.rollout(v.Service.GetActiveRollout()) }
 
