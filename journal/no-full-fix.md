@@ -44,7 +44,6 @@ Most of these also have a script in [knownbugs/finds](../knownbugs/finds).
 | HO88 | The file in a silent program's home is a store's dump. | It is a report, and the program hangs. | Wait. | Logs and tools' settings [are told apart](bugs/HO89-an-unhealthy-store-was-killed.md). |
 | HO71 | A hidden file that a start has made is an empty database. | It has a tool's settings. | Stop the old program first. | Only by its first write, which may come during the switch. |
 | HO74, HO84, M17 | The request will end in ten minutes. | It is a watch that never ends, and a rollback is due. | Cut it after four minutes. | Upgrades and event streams are told apart. Another answer says nothing of its length. |
-| K28, M40 | A third outage failed a sound `stop-first` build. | The build fails here after minutes, and every try is a pause. | Stay on the fallback, and say so. | Other hosts' health says nothing of this one's data. Any number of tries has this pair. |
 | K47 | The first build will succeed. | It will be rolled back, or never get a rollout. | Run it only while a run or a wave covers it. | Not by looking. A new kind of assignment could let canaries keep it, and has not been tried. |
 | M12, CO25 | The build was withdrawn while the host was off. | It was not. | Start it, as the brief demands of a host that is cut off. | No message reaches it, by the premise. |
 

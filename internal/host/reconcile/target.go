@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -34,7 +35,7 @@ func (f *failures) target() *api.Release {
 			return fallback
 		}
 		return release
-	case f.exclusive(release, fallback) && f.liveProgram(fallback) != nil && hasHadItsTries(f.record(release)):
+	case f.exclusive(release, fallback) && f.liveProgram(fallback) != nil && hasHadItsTries(f.record(release)) && !f.reached(f.lateTryAt(release)):
 		return fallback
 	case f.reached(f.cooldownEnds(release)) && f.holds(release):
 		return release
@@ -42,10 +43,18 @@ func (f *failures) target() *api.Release {
 	return fallback
 }
 
-// hasHadItsTries reports whether to stop no healthy fallback for a stop-first release again. Each try is an outage. One is needed, in
+// hasHadItsTries reports whether to stop no healthy fallback for a stop-first release again before lateTryAt. Each try is an outage. One is needed, in
 // case the cause has passed. If the release then served for a while, it may have met a second cause, and gets one more.
 func hasHadItsTries(record *api.Record) bool {
 	return record.Relapses > 1 || (record.Relapses == 1 && record.RanMs == 0)
+}
+
+// lateTryAt is when a stop-first release that has had its tries gets another. Any number of outages may have failed it, so the pauses grow and the
+// tries never end. Hosts that have failed together do not try together.
+func (f *failures) lateTryAt(r *api.Release) time.Duration {
+	const firstPause, maxPause, slots, slot = 6 * time.Hour, 7 * 24 * time.Hour, 16, 15 * time.Minute
+	pause := backoff.Doubled(firstPause, int(f.record(r).GetRelapses())-1, maxPause)
+	return cmp.Or(f.failedAt[r.Rollout], f.startedAt) + pause + time.Duration(f.Host.GetNumber()%slots)*slot
 }
 
 // finishingRollback reports whether the host should return to the stable release before it first tries the candidate. A
