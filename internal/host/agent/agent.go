@@ -152,7 +152,7 @@ func Run(ctx context.Context, config Config) error {
 	payload := newSwarmPayload(transfer.New(transfer.Config{
 		Identity: config.Identity, Cache: builds, Log: log,
 		Listener: server.Stream(wire.Swarm, api.Role_ROLE_HOST, api.Role_ROLE_STORE),
-	}), builds, programs, log)
+	}), builds, programs, services, log)
 	if config.Launcher != nil {
 		supervisor.Origin = originOf(config.Launcher.Agent)
 	}

@@ -4,12 +4,16 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
+	"slices"
 	"sync"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/distribution/transfer"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/reconcile"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -27,11 +31,16 @@ type swarmPayload struct {
 	// unscanned has the builds that an earlier process left, until the cache has hashed them, and for each a function that
 	// starts that. A build that is only part of a chain is never asked for, and is hashed on the way to those that are.
 	unscanned sync.Map
+	// wanted has a wantedBuild for each build that a service has wanted, until that is removed.
+	wanted      sync.Map
+	servicesDir string
 }
 
-func newSwarmPayload(node *transfer.Node, d *cache.Cache, programs *runningBuilds, log *slog.Logger) *swarmPayload {
+type wantedBuild struct{ service, build string }
+
+func newSwarmPayload(node *transfer.Node, d *cache.Cache, programs *runningBuilds, servicesDir string, log *slog.Logger) *swarmPayload {
 	p := &swarmPayload{
-		Node: node, cache: d, log: log, programs: programs,
+		Node: node, cache: d, log: log, programs: programs, servicesDir: servicesDir,
 		changed: make(chan struct{}, 1), keep: make(chan []string, 1), kept: make(chan []string, 1),
 	}
 	for _, build := range d.List() {
@@ -61,12 +70,30 @@ func (p *swarmPayload) run(ctx context.Context) {
 		select {
 		case builds := <-p.keep:
 			p.programs.with(func() { p.programs.complete = true }) // There is no list until every supervisor has reported.
+			p.retimeAfterOthers(builds)
 			if err := p.cache.Keep(builds); err != nil {
 				p.log.Warn("old builds are still taking up the disk", "error", err)
 			}
 			wait.SendLatest(p.kept, builds)
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+func (p *swarmPayload) Want(service string, stages []*api.Stage) {
+	for _, s := range stages {
+		p.wanted.Store(wantedBuild{service, s.Build}, true)
+	}
+	p.Node.Want(service, stages)
+}
+
+// retimeAfterOthers keeps file servers from answering "not modified" to clients that have the files of a build which is not kept.
+func (p *swarmPayload) retimeAfterOthers(kept []string) {
+	for key := range p.wanted.Range {
+		if w := key.(wantedBuild); !slices.Contains(kept, w.build) {
+			supervisor.RetimeAfter(filepath.Join(p.servicesDir, w.service), p.Dir(w.build))
+			p.wanted.Delete(w)
 		}
 	}
 }

@@ -47,13 +47,21 @@ func retime(build, lastLink string) {
 	_ = os.Symlink(build, lastLink)
 }
 
+// RetimeAfter is for a build that is about to be removed from this host. Other hosts may have served it before a rollback, so it counts as
+// replaced by the one that was started last in a service's folder.
+func RetimeAfter(dir, removed string) {
+	if build, _ := os.Readlink(filepath.Join(dir, lastBuildName)); build != "" && removed != "" && build != removed {
+		retiming{build: build, last: removed, now: clock.Wall()}.walk(".", maxLinkDepth)
+	}
+}
+
 // maxLinkDepth bounds the links that are followed on the way to one file, since they may form a loop.
 const maxLinkDepth = 2
 
 // A retiming compares a build with the last one, path by path.
 type retiming struct {
 	build, last string
-	lastStart   fs.FileInfo
+	lastStart   fs.FileInfo // nil if the last build has not been started here
 	now         time.Time
 }
 
@@ -94,5 +102,5 @@ func seemsUnmodified(path, replaced string, lastStart fs.FileInfo) bool {
 		old = lastStart
 	}
 	// HTTP has whole seconds. Builds share the files that they have in common.
-	return !os.SameFile(file, old) && file.ModTime().Unix() <= old.ModTime().Unix()
+	return old != nil && !os.SameFile(file, old) && file.ModTime().Unix() <= old.ModTime().Unix()
 }
