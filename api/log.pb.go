@@ -3140,9 +3140,11 @@ func (x *Snapshot) GetDurableIndex() uint64 {
 type ServiceRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The goal's field of that name.
-	StopFirstThrough uint64   `protobuf:"varint,640,opt,name=stop_first_through,json=stopFirstThrough,proto3" json:"stop_first_through,omitempty"`
-	Spec             *Service `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
-	Goal             *Goal    `protobuf:"bytes,2,opt,name=goal,proto3" json:"goal,omitempty"`
+	StopFirstThrough uint64 `protobuf:"varint,640,opt,name=stop_first_through,json=stopFirstThrough,proto3" json:"stop_first_through,omitempty"`
+	// The settings, and perhaps the build, that the file's start-first was not stated for.
+	Unshared *Release `protobuf:"bytes,8601,opt,name=unshared,proto3" json:"unshared,omitempty"`
+	Spec     *Service `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	Goal     *Goal    `protobuf:"bytes,2,opt,name=goal,proto3" json:"goal,omitempty"`
 	// The last entry that changed this record.
 	ChangedIndex uint64 `protobuf:"varint,3,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
 	// The last entry that ended a rollout, or that did no more than give hosts their turns to follow that rollback.
@@ -3283,6 +3285,13 @@ func (x *ServiceRecord) GetStopFirstThrough() uint64 {
 		return x.StopFirstThrough
 	}
 	return 0
+}
+
+func (x *ServiceRecord) GetUnshared() *Release {
+	if x != nil {
+		return x.Unshared
+	}
+	return nil
 }
 
 func (x *ServiceRecord) GetSpec() *Service {
@@ -5727,9 +5736,10 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xc2\x15\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xf6\x15\n" +
 	"\rServiceRecord\x12-\n" +
-	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
+	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x122\n" +
+	"\bunshared\x18\x99C \x01(\v2\x15.fleetwave.v1.ReleaseR\bunshared\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
 	"\rchanged_index\x18\x03 \x01(\x04R\fchangedIndex\x12\x1f\n" +
@@ -6036,12 +6046,12 @@ var file_log_proto_goTypes = []any{
 	(*SecretRef)(nil),               // 82: fleetwave.v1.SecretRef
 	(*AuditRecord)(nil),             // 83: fleetwave.v1.AuditRecord
 	(*Access)(nil),                  // 84: fleetwave.v1.Access
-	(*Rollout)(nil),                 // 85: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 86: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 87: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 88: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 89: fleetwave.v1.Incident
-	(*Release)(nil),                 // 90: fleetwave.v1.Release
+	(*Release)(nil),                 // 85: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 86: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 87: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 88: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 89: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 90: fleetwave.v1.Incident
 	(*Proposal)(nil),                // 91: fleetwave.v1.Proposal
 	(*ApplyServiceResponse)(nil),    // 92: fleetwave.v1.ApplyServiceResponse
 	(CanaryRun_Result)(0),           // 93: fleetwave.v1.CanaryRun.Result
@@ -6140,61 +6150,62 @@ var file_log_proto_depIdxs = []int32{
 	84,  // 90: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
 	7,   // 91: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
 	35,  // 92: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	59,  // 93: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	51,  // 94: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	39,  // 95: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	40,  // 96: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	85,  // 97: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	86,  // 98: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	65,  // 99: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	33,  // 100: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	87,  // 101: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 102: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	38,  // 103: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	23,  // 104: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	24,  // 105: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	46,  // 106: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	32,  // 107: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	32,  // 108: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	20,  // 109: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	31,  // 110: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	19,  // 111: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	88,  // 112: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18,  // 113: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	89,  // 114: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	30,  // 115: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	27,  // 116: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	25,  // 117: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	25,  // 118: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	36,  // 119: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	59,  // 120: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	90,  // 121: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	91,  // 122: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	62,  // 123: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	47,  // 124: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	91,  // 125: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	90,  // 126: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 127: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	90,  // 128: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	90,  // 129: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	48,  // 130: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	88,  // 131: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	89,  // 132: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	87,  // 133: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	87,  // 134: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	80,  // 135: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	48,  // 136: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	92,  // 137: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	50,  // 138: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	87,  // 139: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	93,  // 140: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	88,  // 141: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	90,  // 142: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	143, // [143:143] is the sub-list for method output_type
-	143, // [143:143] is the sub-list for method input_type
-	143, // [143:143] is the sub-list for extension type_name
-	143, // [143:143] is the sub-list for extension extendee
-	0,   // [0:143] is the sub-list for field type_name
+	85,  // 93: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	59,  // 94: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	51,  // 95: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	39,  // 96: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	40,  // 97: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	86,  // 98: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	87,  // 99: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	65,  // 100: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	33,  // 101: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	88,  // 102: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 103: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	38,  // 104: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	23,  // 105: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	24,  // 106: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	46,  // 107: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	32,  // 108: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	32,  // 109: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	20,  // 110: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	31,  // 111: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	19,  // 112: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	89,  // 113: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18,  // 114: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	90,  // 115: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	30,  // 116: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	27,  // 117: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	25,  // 118: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	25,  // 119: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	36,  // 120: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	59,  // 121: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	85,  // 122: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	91,  // 123: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	62,  // 124: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	47,  // 125: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	91,  // 126: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	85,  // 127: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 128: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	85,  // 129: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	85,  // 130: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	48,  // 131: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	89,  // 132: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	90,  // 133: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	88,  // 134: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	88,  // 135: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	80,  // 136: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	48,  // 137: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	92,  // 138: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	50,  // 139: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	88,  // 140: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	93,  // 141: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	89,  // 142: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	85,  // 143: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	144, // [144:144] is the sub-list for method output_type
+	144, // [144:144] is the sub-list for method input_type
+	144, // [144:144] is the sub-list for extension type_name
+	144, // [144:144] is the sub-list for extension extendee
+	0,   // [0:144] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

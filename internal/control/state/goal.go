@@ -63,7 +63,7 @@ func (svc *Service) deriveGoal() *api.Goal {
 		StopFirstThrough: svc.StopFirstThrough,
 		Stops:            svc.stops(),
 		StatedDrainMs:    fleet.StatedDrainMs(svc.Spec.GetRun()),
-		ForbidsSharing:   !svc.Spec.GetStartFirstStated(),
+		ForbidsSharing:   svc.forbidsSharing(),
 	}
 }
 

@@ -80,6 +80,7 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 		last = nil // The record accounts for it.
 	}
 
+	dropsSharing := svc.lostFileForbidsSharing(last)
 	var err error
 	switch {
 	case req.Recorded && req.Build != "":
@@ -105,6 +106,9 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 	svc.skipLostSequences(cmd.LastGoal)
 	barred := s.barWithdrawn(svc, last, cmd.Decided)
 	svc.recoverBars(last)
+	if dropsSharing {
+		svc.dropStartFirst()
+	}
 	svc.recoverPause(cmd, last)
 	s.recordLostAborts(svc, last)
 	onlyFrozenByLoss := loss.Froze

@@ -208,6 +208,7 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	s.applyForge(svc, spec)
 	s.readdressNotices(svc, cmd.By, spec.Notify)
 	s.applySettings(svc, cmd, spec.Run)
+	svc.applySharing(cmd, spec)
 	svc.Spec, svc.Deleted = spec, false
 	if svc.Loss != nil {
 		svc.Loss.Placement = placement
