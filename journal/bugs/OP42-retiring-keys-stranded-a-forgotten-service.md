@@ -12,4 +12,3 @@
 
 **Test.** `TestTheServicesThatOnlyRelaysKnowAreNamed`, and the script.
 
-**What is left.** If every relay has restarted since the restore, only hosts have that goal, and the retirement goes through. `keep --build` or a new ship then serves.

@@ -8,7 +8,7 @@
 
 **Fix.** `keep` makes it if a relay has its goal.
 
-**Cost.** One more question to each relay. If all have restarted, only hosts know of it, and the way is still to run `upgrade` and then `keep`.
+**Cost.** One more question to each relay.
 
 **Test.** The tester's script.
 

@@ -117,8 +117,17 @@ func answerAfterLoss(grant *api.Grant, svc *state.Service, want *api.Activation)
 	}
 }
 
-// LostServices names the services that the log lacks, and of which a relay has a goal that is not their deletion.
+// LostServices names the services that the log lacks, and of which a relay has a goal that is not their deletion. Relays lose their goals
+// in a restart, so the builds that stores keep count too.
 func (t *term) LostServices() (names []string) {
+	for _, builds := range t.stores.forgotten {
+		for _, b := range builds {
+			deleted := slices.ContainsFunc(t.reports.relays, func(r *relayReport) bool { return r.unrecorded[b.Service].deleted })
+			if t.state.AbsentSince(b.Service) == 0 && !deleted && fleet.CheckName("service", b.Service) == nil {
+				names = append(names, b.Service)
+			}
+		}
+	}
 	for _, report := range t.reports.relays {
 		for name, goal := range report.unrecorded {
 			if _, err := t.state.Service(name); err != nil && goal.epoch > t.state.LastEpoch(name) && !goal.deleted {

@@ -111,3 +111,11 @@ func TestAServiceThatWasDeletedSinceTheBackupIsNotLost(t *testing.T) {
 		t.Errorf("they are %v: %v", lost, err)
 	}
 }
+
+func TestAServiceThatOnlyAStoreKnowsIsLost(t *testing.T) {
+	r := newRig(t, 1, nil)
+	r.leader.Inventory("store", &api.Inventory{Forgotten: []*api.Build{{Id: "a", Service: "db"}, {Id: "b", Service: service}}})
+	if lost := r.leader.LostServices(); len(lost) != 1 || lost[0] != "db" {
+		t.Errorf("they are %v", lost)
+	}
+}

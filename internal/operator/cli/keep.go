@@ -72,18 +72,22 @@ func (a *app) keepCommand() *cobra.Command {
 	return a.onService(c)
 }
 
-// recordLostUpgrades creates the agents' service again if only relays know it. Unlike any other, it has no file that an operator could apply.
+// recordLostUpgrades creates the agents' service again if only relays or hosts know it. Unlike any other, it has no file that an operator could apply.
 func (a *app) recordLostUpgrades(ctx context.Context, goals *goalcall.Client, key string) error {
 	if _, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: fleet.AgentService}); connect.CodeOf(err) != connect.CodeNotFound {
 		return err
 	}
-	signed, goal := goals.Ask(ctx, fleet.AgentService, a.id.Servers(api.Role_ROLE_RELAY)).Newest, &api.Goal{}
+	nodes, _, err := a.relaysAndSomeHosts(ctx, "")
+	if err != nil {
+		return err
+	}
+	signed, goal := goals.Ask(ctx, fleet.AgentService, nodes).Newest, &api.Goal{}
 	if signed == nil {
 		return nil
 	} else if err := a.id.Open(signed, goal); err != nil || goal.Deleted {
 		return err
 	}
-	_, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: partKey(key, "+agents"), Service: fleet.AgentSpec(upgradeWaves, upgradeBake)})
+	_, err = a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: partKey(key, "+agents"), Service: fleet.AgentSpec(upgradeWaves, upgradeBake)})
 	a.preparations = a.client.CarriedOut()
 	return err
 }
@@ -105,17 +109,26 @@ func (a *app) awaitingKeep(ctx context.Context, named []string) (services []stri
 	return services, err
 }
 
-func (a *app) keep(ctx context.Context, goals *goalcall.Client, order *api.KeepRequest) error {
-	list, err := a.client.ListHosts(ctx, &api.ListHostsRequest{Service: order.Service, Limit: hostsListedForGoal})
+// relaysAndSomeHosts returns the nodes that are asked first for a goal, and whether any host of the service, or of the fleet, is left out.
+func (a *app) relaysAndSomeHosts(ctx context.Context, service string) (nodes []*api.Node, more bool, err error) {
+	list, err := a.client.ListHosts(ctx, &api.ListHostsRequest{Service: service, Limit: hostsListedForGoal})
 	if err != nil {
-		return err
+		return nil, false, err
 	}
 	nodes, asked := slices.Clone(a.id.Servers(api.Role_ROLE_RELAY)), min(hostsAskedForGoal, len(list.Hosts))
 	for i := range asked {
 		nodes = append(nodes, list.Hosts[i*len(list.Hosts)/asked].Node)
 	}
+	return nodes, len(list.Hosts) > asked, nil
+}
+
+func (a *app) keep(ctx context.Context, goals *goalcall.Client, order *api.KeepRequest) error {
+	nodes, more, err := a.relaysAndSomeHosts(ctx, order.Service)
+	if err != nil {
+		return err
+	}
 	said := goals.Ask(ctx, order.Service, nodes)
-	if !order.Recorded && order.Build == "" && !everyRelayHasAGoal(nodes, said) && len(list.Hosts) > asked {
+	if !order.Recorded && order.Build == "" && !everyRelayHasAGoal(nodes, said) && more {
 		if nodes, said, err = a.askEveryHost(ctx, order.Service); err != nil {
 			return err
 		}

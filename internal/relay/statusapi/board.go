@@ -45,6 +45,8 @@ type Board struct {
 	newLeader bool
 	// missing is what SetMissing was last told.
 	missing bool
+	// complete means that some leader has had a status here of each of its services.
+	complete bool
 }
 
 type entry struct {
@@ -65,7 +67,7 @@ func New() *Board {
 func (b *Board) Heard() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.heardAt = clock.Boot()
+	b.heardAt, b.complete = clock.Boot(), b.complete || !b.missing
 }
 
 // SetMissing records whether the leader has a service of which it may show no status yet.
@@ -164,6 +166,9 @@ func (b *Board) read(req *api.StatusRequest) (*api.StatusResponse, <-chan struct
 	if b.heardAt == 0 {
 		return nil, nil, connect.NewError(connect.CodeUnavailable,
 			errors.New("this node has had no update from a leader since it started: ask another, or try again shortly"))
+	} else if !b.complete && b.services[req.Service] == nil {
+		return nil, nil, connect.NewError(connect.CodeUnavailable,
+			errors.New("this node has yet to hear of every service since it started: ask another, or try again shortly"))
 	}
 
 	names, changed := b.names, b.changed.Next()

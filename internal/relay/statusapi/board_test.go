@@ -3,6 +3,8 @@ package statusapi
 import (
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"github.com/fleetwave/fleetwave/api"
 )
 
@@ -35,5 +37,24 @@ func TestAWithheldStatusStaysOldUnderANewLeader(t *testing.T) {
 	}
 	if b.Put([]*api.ServiceStatus{{Service: "app"}}); looksOld() {
 		t.Error("a new status looks old")
+	}
+}
+
+func TestABoardThatHasNeverBeenCompleteDeniesNoService(t *testing.T) {
+	b := New()
+	code := func(service string) connect.Code {
+		if _, err := b.GetStatus(t.Context(), &api.StatusRequest{Service: service}); err != nil {
+			return connect.CodeOf(err)
+		}
+		return 0
+	}
+	b.Reset([]*api.ServiceStatus{{Service: "shown"}})
+	b.SetMissing(true)
+	if b.Heard(); code("withheld") != connect.CodeUnavailable || code("") != connect.CodeUnavailable || code("shown") != 0 {
+		t.Errorf("it answers %v, %v and %v", code("withheld"), code(""), code("shown"))
+	}
+	b.SetMissing(false)
+	if b.Heard(); code("other") != connect.CodeNotFound || code("") != 0 {
+		t.Errorf("once complete, it answers %v and %v", code("other"), code(""))
 	}
 }
