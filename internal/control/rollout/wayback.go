@@ -39,6 +39,8 @@ type inquiry struct {
 	release  *api.Release
 	began    time.Duration
 	released *roaring.Bitmap
+	// resting has the release, and its copies for hosts that are ahead with a secret. Those fall back to it, so its proof is theirs too.
+	resting []*api.Release
 
 	round     *proofs
 	rounds    int
@@ -58,7 +60,10 @@ func (w *wayBack) step(svc *state.Service) (challenges []*api.Challenge) {
 	w.inquiries = nil
 	for stage := range svc.Stages {
 		stable := svc.StableIn(stage)
-		keepers := w.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_ROLLED_BACK, stable.GetId())
+		keepers, healthy, resting := roaring.New(), roaring.New(), svc.RestingIn(stage)
+		for _, r := range resting {
+			keepers.Or(w.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_ROLLED_BACK, r.GetId()))
+		}
 		if stable == nil || keepers.IsEmpty() {
 			continue
 		}
@@ -72,8 +77,12 @@ func (w *wayBack) step(svc *state.Service) (challenges []*api.Challenge) {
 		}
 		w.inquiries = append(w.inquiries, q)
 
-		healthy := roaring.And(inStage, w.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, stable.Id))
+		for _, r := range resting {
+			healthy.Or(roaring.And(inStage, w.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, r.Id)))
+		}
+		q.resting = resting
 		q.releaseMore(keepers, healthy, w.reports.Present())
+		healthy.And(w.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, stable.Id))
 		waiting := roaring.And(keepers, q.released)
 		q.mayStop = nil
 		if shown := roaring.And(waiting, q.shownFor); !shown.IsEmpty() {
@@ -146,7 +155,7 @@ func (w *wayBack) addTo(grant *api.Grant, want *api.Activation) {
 		if q.release.Id == want.Release && q.round != nil {
 			grant.Witnesses = append(grant.Witnesses, &api.Witnesses{Service: want.Service, Hosts: q.round.wanted.ToArray()})
 		}
-		if q.release.Id != want.Release || q.mayStop == nil || w.now() >= q.shownUntil {
+		if !slices.ContainsFunc(q.resting, func(r *api.Release) bool { return r.Id == want.Release }) || q.mayStop == nil || w.now() >= q.shownUntil {
 			continue
 		}
 		said := slices.ContainsFunc(grant.StartsElsewhere, func(s *api.StartsElsewhere) bool {

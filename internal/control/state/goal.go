@@ -16,6 +16,7 @@ func (s *State) refresh(svc *Service) {
 	svc.ChangedIndex = s.data.Index
 	s.keepAgedReleases(svc)
 	svc.trimGoodReleases()
+	s.tidyAhead(svc)
 	svc.passIgnored()
 	svc.rebuildOutdated()
 	s.tidyCanaries(svc)
@@ -85,7 +86,9 @@ func (svc *Service) assignments() []*api.Assignment {
 			}
 		}
 		if stage < svc.lastStage() {
-			assignments = append(assignments, svc.stageAssignment(stage, svc.Stages[stage].Hosts))
+			assignments = append(assignments, svc.withHostsAhead(stage, svc.stageAssignment(stage, svc.Stages[stage].Hosts))...)
+		} else {
+			assignments = append(assignments, svc.withHostsAhead(stage, &api.Assignment{AllHosts: true, Release: svc.StableIn(stage)})...)
 		}
 	}
 	return assignments

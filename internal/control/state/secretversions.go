@@ -135,8 +135,10 @@ func (svc *Service) shutsOut(run, given *api.Run, secret string) bool {
 	return fleet.GivesSecretToMore(run, newest, secret)
 }
 
-// keepSecretsOf follows an operator's end of a running rollout. If its last wave has got healthy, hosts keep its secrets.
+// keepSecretsOf follows an operator's end of a running rollout. If its last wave has got healthy, the stage keeps its secrets.
+// What the stage cannot keep, single hosts do.
 func (s *State) keepSecretsOf(svc *Service, r *api.Rollout, cmd *api.Command) {
+	defer s.putAhead(svc, r, cmd)
 	stage := svc.Stages[r.StageIndex]
 	if !lastWaveHealthy(r, cmd) || len(stage.Good) == 0 {
 		return
@@ -275,7 +277,11 @@ func (s *State) rollBackSecret(svc *Service, cmd *api.Command, req *api.Rollback
 
 // versionsToSwap returns the newest version of a secret that hosts have, and the one that they had before.
 func (s *State) versionsToSwap(svc *Service, name string) (bad *api.SecretRef, previous *api.Secret, err error) {
-	bad = versionIn(svc.Stable().GetRun(), name)
+	for _, r := range svc.RestingIn(0) {
+		if ref := versionIn(r.GetRun(), name); ref != nil && ref.Version >= bad.GetVersion() {
+			bad = ref
+		}
+	}
 	if r := svc.Running(); r != nil && r.StageIndex == 0 {
 		bad = cmp.Or(versionIn(r.Release.Run, name), bad)
 	}
