@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxAhead limits the different versions with which hosts of one stage are ahead, and so the size of a goal.
-	maxAhead = 4
+	maxAhead = 2
 	// aheadGroupPrefix begins the name of their permit groups.
 	aheadGroupPrefix = "ahead-"
 )
@@ -87,10 +87,11 @@ func (s *State) withOwnRollout(release *api.Release) *api.Release {
 
 // tidyAhead lets the hosts that are ahead follow their stage's stable release, and takes rejected versions from them.
 func (s *State) tidyAhead(svc *Service) {
+	sets := 0
 	for i, stage := range svc.Stages {
 		stable := svc.StableIn(i)
 		stage.Ahead = slices.DeleteFunc(stage.Ahead, func(ahead *api.HostsAhead) bool {
-			if stable == nil || ahead.Hosts == nil || svc.Deleted {
+			if sets++; stable == nil || ahead.Hosts == nil || svc.Deleted || !fleet.HasRoomAhead(svc.Spec, stable.Run, len(svc.CanaryGroups), sets) {
 				return true
 			}
 			left := ahead.Release
