@@ -53,7 +53,7 @@ func (s *State) checkExpected(cmd *api.Command) error {
 
 // fileReadings split a file into keys and values. Changes are noted by both, since a controller of version 0.3.0 knows only the second, and
 // may lead at any time during an upgrade.
-var fileReadings = []func(*api.Service) map[string]string{valuesOf, fleet.DescribeService}
+var fileReadings = []func(*api.Service) map[string]string{valuesOf, fleet.DescribeForChecksums}
 
 func checksum(text string) uint32 { return crc32.ChecksumIEEE([]byte(text)) }
 

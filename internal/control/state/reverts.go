@@ -175,7 +175,7 @@ func (s *State) announceRefusal(svc *Service, c *api.Commit) {
 }
 
 func (svc *Service) notifyOfRevert(culprit *api.Commit, event string) {
-	id := fmt.Sprintf("%s-%d-%s", fleet.Short(culprit.Id), culprit.Revert.Decided.GetFleetMs(), event)
+	id := fmt.Sprintf("%s-%s-%d-%s", svc.Name(), fleet.Short(culprit.Id), culprit.Revert.Decided.GetFleetMs(), event)
 	svc.announce(id, &api.Notice{Type: event, Commit: culprit.Id})
 }
 

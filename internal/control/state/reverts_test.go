@@ -457,3 +457,13 @@ func TestAConvictionOfTheLastReleaseBecomesAHold(t *testing.T) {
 		t.Errorf("after the migration, the culprit is %v", bad)
 	}
 }
+
+// Services on one repository have the same culprits, and a receiver drops a webhook whose id it has seen.
+func TestTheIDOfARevertsWebhookNamesItsService(t *testing.T) {
+	l, _ := proposing(t)
+	observe(l, &api.Commit{Id: "merge", Subject: "Revert bad: Oops (#1)"})
+	i := slices.IndexFunc(l.Svc().Outbox, func(n *api.Notice) bool { return n.Type == "commit.reverted" })
+	if id := l.Svc().Outbox[i].Id; !strings.HasPrefix(id, ServiceName+"-") {
+		t.Errorf("the id is %s", id)
+	}
+}

@@ -3,7 +3,9 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -43,7 +45,7 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 func (s *State) undoRollout(svc *Service, cmd *api.Command, req *api.RollbackRequest) (*api.Rollout, error) {
 	bad, err := s.rolloutToUndo(svc, req, cmd.RolloutPinned)
 	if err == nil {
-		err = svc.checkBringsCode(bad)
+		err = cmp.Or(svc.checkBringsCode(bad), s.checkMeansNoUpload(svc, cmd, bad))
 	}
 	if err != nil {
 		return nil, err
@@ -354,7 +356,7 @@ func withDataOf(left, back *api.Release) *api.Release {
 }
 
 // withAddressesOf is withDataOf for the user and the addresses at which clients connect. The ports on which the program itself listens go
-// back with it, since its code or its command may name them.
+// back with it, since its code may name them, unless it is told its port.
 func (svc *Service) withAddressesOf(left, back *api.Release) *api.Release {
 	if fleet.Moved(left.Run, back.Run) == "" {
 		return back
@@ -365,6 +367,9 @@ func (svc *Service) withAddressesOf(left, back *api.Release) *api.Release {
 	}
 	if moved.Run.Listen != "" {
 		moved.Run.Listen = cmp.Or(left.Run.Listen, moved.Run.Listen)
+	}
+	if moved.Run.Port != 0 && isToldItsPort(moved.Run) {
+		moved.Run.Port = cmp.Or(left.Run.Port, moved.Run.Port)
 	}
 	for name, port := range moved.Run.Ports {
 		if port.GetListen() != "" {
@@ -377,6 +382,14 @@ func (svc *Service) withAddressesOf(left, back *api.Release) *api.Release {
 	}
 	moved.Id = fleet.ReleaseID(moved.Build, moved.Run)
 	return moved
+}
+
+var portVariable = regexp.MustCompile(`\$(PORT\b|\{PORT\})`)
+
+// isToldItsPort reports whether a program's command has $PORT, and nowhere the number itself.
+func isToldItsPort(run *api.Run) bool {
+	words := strings.Join(run.Command, " ")
+	return portVariable.MatchString(words) && !strings.Contains(words, fmt.Sprint(run.Port))
 }
 
 // stableReleases returns the stable release of each stage.

@@ -348,3 +348,30 @@ func TestASecretWhoseOneTryIsAbortedDoesNotShipWithTheNextBuild(t *testing.T) {
 	shipped(l, "v3")
 	wantRunning(l, "v3/main-1")
 }
+
+func TestALaterStagesVerdictLeavesAProgramThatIsToldItsPortOnTheNewOne(t *testing.T) {
+	for command, want := range map[string]uint32{"--port=$PORT": 9001, "${PORT}": 9001, "$PORT_ADMIN": 9000, "$PORT --url=:9000": 9000, "": 9000} {
+		l := New(t, 3, nil)
+		applyRun(l, false, func(run *api.Run) {
+			run.Command, run.Port, run.Replace = []string{"./server", command}, 9000, api.Run_REPLACE_STOP_FIRST
+			run.Ports = map[string]*api.Port{"admin": {}}
+		})
+		shipped(l, "v1")
+		inStages(l, 2)
+		applyRun(l, false, func(run *api.Run) { run.Port = 9001 })
+		shipped(l, "v2")
+		if l.Must(fail(entered(l, 1, l.Svc().Stable().Sequence), api.Cause_CAUSE_VERDICT)); l.Svc().Stable().Run.Port != want {
+			t.Errorf("with %q the first stage runs %v", command, l.Svc().Stable())
+		}
+	}
+}
+
+func TestANewSecretDoesNotHideWhichHostsAnEarlyWaveHad(t *testing.T) {
+	l, rollout := withEarlyWave(t, func(spec *api.Service) {
+		spec.Policy.IgnoreSilent = &api.IgnoreSilent{AfterMs: 600_000, Max: &api.Amount{Hosts: 1}}
+	})
+	l.Must(fail(rollout, api.Cause_CAUSE_STALLED))
+	if settingsOpened(l); l.Svc().EarlyWaves.GetBuild() != BuildID("v2") {
+		t.Errorf("the early waves are %v", l.Svc().EarlyWaves)
+	}
+}

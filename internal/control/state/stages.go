@@ -14,7 +14,8 @@ import (
 // rollout is for one stage. Commits, ships, settings and canaries all lead into the first. A service whose file names no
 // stages has one.
 
-// maxWaiting limits the releases at one gate, because every member keeps their builds on its disk.
+// maxWaiting limits the releases at one gate, because every member keeps their builds on its disk. If all are approved there is room
+// for one more, so that no approval is lost to a release that has none.
 const maxWaiting = 3
 
 // goodIn returns the releases that succeeded in a stage and were not withdrawn, newest first. A success is known by its sequence.
@@ -222,7 +223,7 @@ func (svc *Service) setStages(next []*api.RolloutStage) {
 	for range max(1, len(next)) {
 		svc.Stages = append(svc.Stages, &api.StageRecord{
 			Ahead: proto.CloneOf(ahead).Ahead,
-			Good: slices.Clone(last.Good), Reverted: slices.Clone(last.Reverted), Standing: slices.Clone(last.Standing), Named: slices.Clone(last.Named),
+			Good:  slices.Clone(last.Good), Reverted: slices.Clone(last.Reverted), Standing: slices.Clone(last.Standing), Named: slices.Clone(last.Named),
 		})
 	}
 }
@@ -281,14 +282,18 @@ func (svc *Service) joinGate(stage int, release *api.Release, since *api.Stamp) 
 	if len(gate.Waiting) >= maxWaiting && obsolete >= 0 {
 		gate.Waiting = slices.Delete(gate.Waiting, obsolete, obsolete+1)
 	}
-	if len(gate.Waiting) >= maxWaiting {
-		// The newcomer replaces the newest that nobody has approved, or else the newest. The oldest stay, or no soak would ever end.
-		drop := len(gate.Waiting) - 1
-		for i, w := range gate.Waiting {
-			if w.ApprovedBy == "" {
-				drop = i
-			}
+	// The newcomer replaces the newest that nobody has approved, or else one that a later approved one carries. The oldest stay, or no
+	// soak would ever end.
+	drop := -1
+	if len(gate.Waiting) > maxWaiting {
+		drop = len(gate.Waiting) - 2
+	}
+	for i, w := range gate.Waiting {
+		if w.ApprovedBy == "" && len(gate.Waiting) >= maxWaiting {
+			drop = i
 		}
+	}
+	if drop >= 0 {
 		gate.Waiting = slices.Delete(gate.Waiting, drop, drop+1)
 	}
 	gate.Waiting = append(gate.Waiting, &api.WaitingRelease{Release: release, Since: since})

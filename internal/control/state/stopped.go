@@ -72,8 +72,8 @@ func (svc *Service) wentBackBefore(stage int, release *api.Release) bool {
 	return false
 }
 
-// correctedDuringSoak reports whether mere settings have replaced, in the stage before, a value that a release would bring to this one.
-// That value has then not soaked as a part of the later release. One that changes with a build does not count, since it may do so with each.
+// correctedDuringSoak reports whether a later release has replaced, in the stage before, a value that a release would bring to this one.
+// That value has then not soaked as a part of the later release.
 func (svc *Service) correctedDuringSoak(stage int, release *api.Release) bool {
 	waiting, stable := svc.Stages[stage].Waiting, svc.StableIn(stage)
 	w := at(waiting, slices.IndexFunc(waiting, func(w *api.WaitingRelease) bool { return w.Release.Sequence == release.Sequence }))
@@ -86,7 +86,7 @@ func (svc *Service) correctedDuringSoak(stage int, release *api.Release) bool {
 			break
 		}
 		r := svc.Rollout(later.Rollout)
-		if r.GetPrevious().GetBuild() != later.Build || r.Accepted.FleetMs >= svc.SoakEndsMs(stage, w) {
+		if r.GetPrevious() == nil || r.Accepted.FleetMs >= svc.SoakEndsMs(stage, w) {
 			continue
 		}
 		differing := fleet.ChangedSettings(release.Run, later.Run)

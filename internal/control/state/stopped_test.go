@@ -2,8 +2,10 @@ package state_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
@@ -176,4 +178,34 @@ func TestAFixThatIsShippedDespiteARollbacksFreezePassesItsFloor(t *testing.T) {
 	l.Built("fix")
 	shipped(l, "fix")
 	entered(l, 1, l.Svc().Stable().Sequence)
+}
+
+func TestAnApprovedReleaseGivesWayOnlyToAnApprovedOne(t *testing.T) {
+	l := stagedByHand(t, true)
+	for i := range 8 {
+		shipped(l, fmt.Sprint("approved-", i))
+		l.Must(approvalOf(l.Svc().Stable()))
+		approved := l.Svc().Stable().Sequence
+		shipped(l, fmt.Sprint("next-", i))
+		shipped(l, fmt.Sprint("last-", i))
+		waiting := l.Svc().Stages[1].Waiting
+		if len(waiting) > 4 || !slices.ContainsFunc(waiting, func(w *api.WaitingRelease) bool { return w.Release.Sequence == approved }) {
+			t.Fatalf("after approval %d the gate has %v", i, waiting)
+		}
+	}
+}
+
+func TestAValueThatANewBuildReplacesDuringItsSoakStaysAtItsGate(t *testing.T) {
+	l := stagedByHand(t, false)
+	applyChanged(l, func(spec *api.Service) { spec.Stages[1].SoakMs = time.Hour.Milliseconds() })
+	changed(l, mode("bad"))
+	bad := l.Svc().Stable().Sequence
+	applyRun(l, false, mode("better"))
+	shipped(l, "v2")
+	better := l.Svc().Stable().Sequence
+	applyRun(l, false, mode("as with every build"))
+	shipped(l, "v3")
+	l.Time += 2 * time.Hour
+	rejected(l, enter(1, bad), "has not passed")
+	l.Must(enter(1, better))
 }
