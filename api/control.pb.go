@@ -6070,7 +6070,9 @@ type StageStatus struct {
 	// The releases that have succeeded in the stage before and are at this one's gate, oldest first.
 	Waiting []*GateStatus `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	// The seq of stable_commit, or zero if that is unknown.
-	StableSeq     uint64 `protobuf:"varint,680,opt,name=stable_seq,json=stableSeq,proto3" json:"stable_seq,omitempty"`
+	StableSeq uint64 `protobuf:"varint,680,opt,name=stable_seq,json=stableSeq,proto3" json:"stable_seq,omitempty"`
+	// The earlier commits that the stable release leaves out.
+	StableWithout []string `protobuf:"bytes,681,rep,name=stable_without,json=stableWithout,proto3" json:"stable_without,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6152,6 +6154,13 @@ func (x *StageStatus) GetStableSeq() uint64 {
 		return x.StableSeq
 	}
 	return 0
+}
+
+func (x *StageStatus) GetStableWithout() []string {
+	if x != nil {
+		return x.StableWithout
+	}
+	return nil
 }
 
 type GateStatus struct {
@@ -8523,7 +8532,7 @@ const file_control_proto_rawDesc = "" +
 	"\tkeep_data\x18\x05 \x01(\bR\bkeepData\"7\n" +
 	"\tSomeHosts\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xed\x01\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x95\x02\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12!\n" +
@@ -8532,7 +8541,8 @@ const file_control_proto_rawDesc = "" +
 	"\arollout\x18\x05 \x01(\tR\arollout\x122\n" +
 	"\awaiting\x18\x06 \x03(\v2\x18.fleetwave.v1.GateStatusR\awaiting\x12\x1e\n" +
 	"\n" +
-	"stable_seq\x18\xa8\x05 \x01(\x04R\tstableSeq\"\xc0\x02\n" +
+	"stable_seq\x18\xa8\x05 \x01(\x04R\tstableSeq\x12&\n" +
+	"\x0estable_without\x18\xa9\x05 \x03(\tR\rstableWithout\"\xc0\x02\n" +
 	"\n" +
 	"GateStatus\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +

@@ -20,9 +20,8 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | CN126 | If the only store with the newer log does not answer, the older is printed. |
 | CN129 | A producer that fails by itself looks finished. |
 | BY5 | For a minute, the API takes a rollout of a build that its caller has registered and no store has. With the command of 0.3.0, BY1, BY2 and BY4 remain. |
-| CN102 | A `rollback` during an upload withdraws the sound release, which is the one that `status` shows. |
-| CO70 | A release still passes its gate if its bad setting or secret was replaced together with the build, or is the second new value in a row. |
-| CO73 | At a full gate, the newest approved release gives way to a later one, which needs its own approval. |
+| CN102 | A `rollback` during somebody else's upload withdraws the sound release, which is the one that `status` shows. |
+| CO70 | A release still passes its gate if its bad setting or secret is the second new value in a row. |
 | SE27 | If no relay has the last goal, the API's Keep takes whichever its caller has found on hosts. |
 | K4 | With 9,000 audit records, labels that 0.2.0 gave after the backup are still undone. |
 | CN16 | On a terminal that does not mark pastes, one that stalls for over a second after its first line is cut. |

@@ -12,7 +12,11 @@
 
 **Test.** cmd/fleetwave/testdata/slow-ship.txtar
 
-## What has no fix
+## A rollback that is meant for an upload
 
 A build has been registered, and no store has it yet. Somebody runs `rollback`. In one history they mean that upload. In the other the live release is bad, and the upload is a colleague's, or was killed long ago.
-The requests are the same. The order acts on what `status` shows, since a refusal would let any dead upload hold up a rollback. `knownbugs/run CN102` shows it.
+
+The order is now refused, with both meanings, if its giver began that upload in the last 15 minutes and since the rollout in question. That covers an interrupted `ship` too. Cost: whoever is uploading a fix, or shares a key
+with somebody who is, must repeat the order with `--rollout`. The test is `state.TestARollbackIsRefusedIfItsGiverMayMeanAnUpload`.
+
+Anybody else's order acts on what `status` shows, since each of a busy service's rollbacks would otherwise be refused. `knownbugs/run CN102` shows it.

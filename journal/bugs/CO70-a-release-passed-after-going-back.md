@@ -20,3 +20,10 @@ The cost: a value that is changed by itself more often than the soak lasts keeps
 ## What the fix broke
 
 A tester (a model) saw by reading that this cost falls on any secret that a job rotates hourly, and on all builds with it. Only the first new value since the stage's stable one is now held up, so a second bad value in a row still passes (`state.TestASecretThatIsRotatedMoreOftenThanTheSoakDoesNotShutTheGate`).
+
+## With a build
+
+That exception also keeps a value that changes with each build from shutting the gate, so a value that is replaced together with the build now counts like any other (`state.TestAValueThatANewBuildReplacesDuringItsSoakStaysAtItsGate`).
+Such a service's gate takes the second new release in place of the first.
+
+The second value in a row has no fix. A job that rotates a secret, and an operator who mistypes it twice, give the same orders. Holding each replaced value up would never let the first through.

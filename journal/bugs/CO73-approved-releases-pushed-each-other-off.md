@@ -11,3 +11,9 @@
 **Cost.** None.
 
 **Test.** `state.TestTheOldestApprovedReleaseStaysAtAFullGate`
+
+## The form that remained
+
+The newest approved release still gave way to one without an approval. Making the newcomer wait outside was considered, but a hotfix could then not pass three approved releases at a frozen gate.
+So a gate with three approved releases has a fourth place. Once that one is approved too, it carries the third, which is then the one to go. Cost: hosts may keep one more build for each gate.
+The test is `state.TestAnApprovedReleaseGivesWayOnlyToAnApprovedOne`.

@@ -22,6 +22,6 @@ None.
 
 `cli.TestChangesAreNamedByTheFilesKeys`, `cli.TestTheBytesOfAnEarlierRolloutAreNotSaidToHaveMoved`, `rollout.TestACanaryIsFailingJustAfterItsRunHasFailed`.
 
-## What stays
+## The nested values
 
-The guard against older copies of a file keeps checksums of these very words, which controllers of 0.3.0 write and read too. Other words would let an older copy take a limit back during an upgrade. `knownbugs/run K54` shows it.
+The guard against older copies of a file keeps checksums of these very words, which controllers of 0.3.0 write and read too. So it keeps the former words, and only what is shown has the file's: `cli.TestNestedValuesAreNamedAsInTheFile`.

@@ -27,3 +27,6 @@ As for SE3.
 ## The forms that remained
 
 `abort` is now refused in the first stage too, with an order that takes hosts to the old build under the new file. In a later stage it stays allowed, since nothing else can end that rollout.
+
+Such an abort now leaves the hosts that had the new value [ahead of their stage](SE1-a-rollback-brought-the-old-secret-back.md#the-early-wave), with the old build and file. Only they can fetch it.
+The test is `state.TestAnAbortInALaterStageLeavesANewSecretWithTheHostsThatMayHaveIt`.

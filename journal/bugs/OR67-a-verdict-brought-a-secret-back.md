@@ -11,3 +11,8 @@
 **Cost.** Hosts have the old value until that rollout, which in a frozen service is after the thaw. If the stable build cannot work with the secret, it is held again (OR80).
 
 **Test.** `state.TestAHeldSecretThatHasWorkedOutlastsAVerdictOnItsBuild`
+
+## Why hosts that are ahead do not mend it
+
+An operator's rollback now leaves hosts [ahead](SE1-a-rollback-brought-the-old-secret-back.md#the-early-wave) with their secret. That was considered for a verdict too, and not built. Their fallback helps only if the program dies.
+A wrong password that merely fails requests would stay on every host, with nobody at hand to name it, and the secret's own rollout would have no old hosts to be compared with.

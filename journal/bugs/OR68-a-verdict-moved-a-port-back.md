@@ -16,3 +16,6 @@
 
 A new build comes with `port: 9001` in place of 9000, and a later stage rejects it. In one history the old code reads `$PORT`, and clients have moved to 9001. In the other it listens on 9000 whatever it is told.
 The files and reports are the same, since the old build has never run with the new port. Keeping 9001 would leave the second without a healthy program on any host of the stage. Going back gives a release that is known to run.
+
+One thing does tell them apart: a command that has `$PORT`, and not the number. Such a program now stays on the new port (`state.TestALaterStagesVerdictLeavesAProgramThatIsToldItsPortOnTheNewOne`).
+A variable with `$PORT` is not taken as proof, since it may only be an address to advertise.

@@ -165,13 +165,11 @@ func (t *term) measureService(p *metrics.Scrape, svc *state.Service, s *api.Serv
 	if s.Rollout != nil && s.Rollout.Ending == nil {
 		running = now - s.Rollout.Accepted.GetFleetMs()
 	}
-	for _, c := range svc.Queue() {
-		if !c.Dropped {
-			waiting = max(waiting, now-c.Seen.GetFleetMs())
-		}
+	if oldest := svc.OldestWaitingCommit(); oldest != nil {
+		waiting = max(0, now-oldest.Seen.GetFleetMs())
 	}
 	p.Gauge("rollout_age_seconds", "How long the running rollout has run, or 0.", float64(running)/1000, of()...)
-	p.Gauge("queue_age_seconds", "How long the oldest queued commit has waited, or 0.", float64(waiting)/1000, of()...)
+	p.Gauge("queue_age_seconds", "How long the oldest commit, held or not, has waited for the first stage, or 0.", float64(waiting)/1000, of()...)
 	p.Gauge("queue_commits", "Commits that are not yet live.", float64(len(svc.CommitsNotYetLive())), of()...)
 	p.Gauge("service_frozen", "Whether the service is frozen.", metrics.Bool(s.FrozenBecause != ""), of()...)
 	for kind, label := range map[api.Incident_Kind]string{api.Incident_KIND_PROGRAMS: "programs", api.Incident_KIND_BUILDS: "builds"} {

@@ -205,3 +205,16 @@ func TestASuccessNamesEveryHostThatAnOrderKeptOutOfItsCount(t *testing.T) {
 		t.Errorf("the ending is %v", e)
 	}
 }
+
+func TestACommitThatHasBeenOvertakenGoesOnWaiting(t *testing.T) {
+	r := newRig(t, 3, nil)
+	r.applyChange(func(s *api.Service) { s.Source.Hold = true })
+	r.shipEach("base")
+	r.Merge("held")
+	r.Must(&api.Command{By: "ann", Kind: &api.Command_HoldCommit{HoldCommit: &api.CommitOrder{Commit: "held", Reason: "not yet"}}})
+	r.runFor(time.Second)
+	r.shipEach("later")
+	if oldest := r.Svc().OldestWaitingCommit(); oldest.GetId() != "held" || len(r.Svc().Queue()) > 0 {
+		t.Errorf("the oldest is %v, and the queue is %v", oldest, r.Svc().Queue())
+	}
+}

@@ -263,7 +263,7 @@ func (s statusReader) Stages(svc *state.Service) (stages []*api.StageStatus) {
 		status := &api.StageStatus{
 			Name: svc.Spec.Stages[i].Name, Hosts: uint32(count(roaring.AndNot(s.state.HostsIn(svc, i), s.state.Canaries(svc)))),
 			StableBuild: svc.StableIn(i).GetBuild(), StableCommit: svc.StableIn(i).GetCommit(),
-			StableSeq: svc.CommitByID(svc.StableIn(i).GetCommit()).GetSeq(),
+			StableSeq: svc.CommitByID(svc.StableIn(i).GetCommit()).GetSeq(), StableWithout: slices.Clone(svc.StableIn(i).GetWithout()),
 		}
 		var entering uint64
 		if r := svc.Running(); r != nil && int(r.StageIndex) == i {

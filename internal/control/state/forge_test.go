@@ -151,6 +151,12 @@ func TestAProposalIsObsoleteOnceItsReasonHasGone(t *testing.T) {
 	for because, change := range map[string]func(*Log){
 		"has fixed":    func(l *Log) { l.Merge("fix"); l.Built("fix") },
 		"has reverted": func(l *Log) { observe(l, &api.Commit{Id: "by-hand", Reverts: []string{"bad"}}) },
+		"may be the fix": func(l *Log) {
+			shipped(l, "v1")
+			shipped(l, "v2")
+			l.Must(rollback())
+			l.Must(thawOf(true))
+		},
 		"set aside": func(l *Log) {
 			l.Must(&api.Command{Kind: &api.Command_Rebuild{Rebuild: &api.RebuildRequest{Commit: "bad"}}})
 		},

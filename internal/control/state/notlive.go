@@ -20,3 +20,11 @@ func (svc *Service) CommitsNotYetLive() (commits []*api.Commit) {
 	}
 	return commits
 }
+
+// OldestWaitingCommit returns the oldest of those that wait for the first stage, or nil. A gate takes as long as its stage asks for.
+func (svc *Service) OldestWaitingCommit() *api.Commit {
+	if oldest := at(svc.CommitsNotYetLive(), 0); oldest.GetShippedIn() == "" {
+		return oldest
+	}
+	return nil
+}

@@ -133,6 +133,8 @@ func (svc *Service) whyObsolete(p *api.Proposal, c *api.Commit) string {
 		return "the evidence against the commit has been set aside"
 	case svc.Proposal(c) != p:
 		return "the service no longer asks for it"
+	case Unfinished(p) && c.Revert.Refusal != "" && len(c.Revert.RefusedOn) == 0: // A builder's refusal may pass with the next commit.
+		return c.Revert.Refusal
 	}
 	return ""
 }

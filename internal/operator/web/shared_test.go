@@ -159,6 +159,9 @@ func TestApprovingAStage(t *testing.T) {
 
 	merge("Take cards", "echo two")
 	b.sees("#commits tbody tr", "Take cards", "As far as staging")
+	evaluate[bool](b, `!!import('/commits.js').then(m => document.body.append('Left out: ' + m.furthestStage({id: 'held', seq: '2'},
+		[{name: 'one', stableSeq: '3', stableWithout: []}, {name: 'two', stableSeq: '3', stableWithout: ['held']}])))`)
+	b.sees("body", "Left out: one")
 	b.sees("#stages", "At its gate")
 	b.photograph("stages")
 	cardsRollout := evaluate[string](b, `document.querySelector('a[href*=rollout]').href`)

@@ -14,8 +14,8 @@ export const canaryResults = {
 export const partInTrial = run => run.round > 0 && `${run.control ? 'The control' : 'The suspect'}, in round ${run.round} of a trial`;
 
 // A commit counts as shipped once the first stage has it. furthestStage names the last stage that does, unless all do.
-function furthestStage(c, stages) {
-  const furthest = stages.findLast(stage => +stage.stableSeq >= +c.seq);
+export function furthestStage(c, stages) {
+  const furthest = stages.findLast(stage => +stage.stableSeq >= +c.seq && !stage.stableWithout.includes(c.id));
   return furthest !== stages.at(-1) && furthest?.name;
 }
 
