@@ -47,7 +47,7 @@ The second has now been built, in state/ahead.go. The hosts that were healthy ar
 - Their fallback is the stage's stable release, in case only the new build could use the secret.
 - They stop being ahead at the stage's next success, when the secret is rejected, or when that very release fails. `rollback --secret` now reaches them, which is the order for the second history. `rollback` and `status` name it.
 
-Cost: such a rollback revokes the stable release's permits too, as that of a last wave does. These hosts are no control in a comparison. If the next candidate fails on one, it has the old value until that rollout ends.
+Cost: if only the new build can use the secret, and the old one passes its health check all the same, these hosts serve badly until `rollback --secret` or the verdict on the secret. Such a rollback revokes the stable release's permits too, as that of a last wave does. These hosts are no control in a comparison. If the next candidate fails on one, it has the old value until that rollout ends.
 A stage remembers two such sets of versions, and none if its settings nearly fill a goal. Under a leader of 0.3.0 they have the old value.
 
 Tests: those of state/ahead_test.go, and `CASE=early` of the tester's script, which shows the bug without the change.

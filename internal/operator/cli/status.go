@@ -139,7 +139,7 @@ func describePending(p *api.PendingSettings) string {
 		outlook += fmt.Sprintf("; a secret (%s) goes out only with the newest file, which gives it to fewer hosts", strings.Join(p.WithheldSecrets, ", "))
 	}
 	if p.HostsAhead > 0 {
-		outlook += fmt.Sprintf("; a new secret has stayed on %s, and goes back only with `rollback --secret`", count(p.HostsAhead, "host"))
+		outlook += fmt.Sprintf("; a new secret stays assigned to %s, which `rollback --secret` would end", count(p.HostsAhead, "host"))
 	}
 	return fmt.Sprintf("pending settings (revision %d: %s), which %s", p.Revision, strings.Join(p.Changes, ", "), outlook)
 }
