@@ -2,7 +2,6 @@ package state
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -15,12 +14,8 @@ import (
 // stable release would give them to hosts that are shut out. The hosts that were healthy with them are then ahead of their stage. They
 // run its stable release with those versions, until the stage's next success or until the versions fail by themselves.
 
-const (
-	// maxAhead limits the different versions with which hosts of one stage are ahead, and so the size of a goal.
-	maxAhead = 2
-	// aheadGroupPrefix begins the name of their permit groups.
-	aheadGroupPrefix = "ahead-"
-)
+// maxAhead limits the different versions with which hosts of one stage are ahead, and so the size of a goal.
+const maxAhead = 2
 
 // putAhead follows an operator's end of a running rollout.
 func (s *State) putAhead(svc *Service, r *api.Rollout, cmd *api.Command) {
@@ -138,7 +133,7 @@ func (svc *Service) withHostsAhead(stage int, a *api.Assignment) (assignments []
 		}
 		if !hosts.IsEmpty() {
 			assignments = append(assignments, &api.Assignment{
-				Hosts: fleet.EncodeHosts(hosts), Group: aheadGroupPrefix + ahead.Release.Rollout, Release: ahead.Release, Fallback: a.Release,
+				Hosts: fleet.EncodeHosts(hosts), Group: fleet.AheadGroup(ahead.Release), Release: ahead.Release, Fallback: a.Release,
 				Good: &api.GoodReleases{Stable: ahead.Release, Fallback: a.Release}, Leaving: a.Leaving, LeaveWithinMs: a.LeaveWithinMs,
 			})
 		}
@@ -149,14 +144,12 @@ func (svc *Service) withHostsAhead(stage int, a *api.Assignment) (assignments []
 	return append(assignments, a)
 }
 
-func isAhead(a *api.Assignment) bool { return strings.HasPrefix(a.Group, aheadGroupPrefix) }
-
 // adoptHostsAhead reads what withHostsAhead has written.
 func (svc *Service) adoptHostsAhead(last *api.Goal) {
 	for i, stage := range svc.Stages {
 		stage.Ahead = nil
 		for _, a := range last.Assignments {
-			if !isAhead(a) || a.Fallback.GetRollout() != svc.StableIn(i).GetRollout() {
+			if !fleet.IsAhead(a) || a.Fallback.GetRollout() != svc.StableIn(i).GetRollout() {
 				continue
 			}
 			addAhead(stage, Hosts(a.Hosts), proto.CloneOf(a.Release))

@@ -131,7 +131,7 @@ func (svc *Service) liveSettings(host *api.Node) []*api.Run {
 		runs = append(runs, change.Run)
 	}
 	others := fleet.ShallowCopy(svc.Goal)
-	others.Assignments = slices.DeleteFunc(slices.Clone(others.Assignments), isAhead)
+	others.Assignments = slices.DeleteFunc(slices.Clone(others.Assignments), fleet.IsAhead)
 	for _, release := range slices.Concat(svc.Good(), svc.laterReleases(), fleet.Releases(others)) {
 		runs = append(runs, release.Run)
 	}

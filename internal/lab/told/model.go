@@ -41,6 +41,8 @@ type Moment int
 // A View is what the API shows of the service at one moment. The model does not keep it.
 type View struct {
 	Service *api.GetServiceResponse
+	// Ahead is AheadIn of the signed goal.
+	Ahead []*api.Release
 	// Rollouts and Secrets are oldest first.
 	Rollouts []*api.Rollout
 	Secrets  []*api.Secret
@@ -70,7 +72,7 @@ func (v View) rollout(id string) *api.Rollout {
 
 // releases returns those that some host may start.
 func (v View) releases() []*api.Release {
-	all := []*api.Release{v.Running().GetRelease()}
+	all := append([]*api.Release{v.Running().GetRelease()}, v.Ahead...)
 	for _, stage := range v.Stages {
 		all = append(all, stage.Stable, stage.Fallback)
 	}
@@ -92,6 +94,7 @@ type Model struct {
 	fates     map[string]fate
 	stages    []*api.GoodReleases
 	candidate *api.Release
+	ahead     []*api.Release
 	outline   string
 
 	receipts  []receipt
@@ -202,6 +205,10 @@ func (m *Model) follow(e event) {
 	m.checkSecretsOfGoal(e)
 	m.checkBuildsOfGoal(e)
 	m.stages, m.candidate = nil, proto.CloneOf(e.Running().GetRelease())
+	m.ahead = nil
+	for _, r := range e.Ahead {
+		m.ahead = append(m.ahead, proto.CloneOf(r))
+	}
 	for _, stage := range e.Stages {
 		m.stages = append(m.stages, proto.CloneOf(stage))
 	}
