@@ -121,7 +121,7 @@ type Command struct {
 	WorkingSecrets []string `protobuf:"bytes,5800,rep,name=working_secrets,json=workingSecrets,proto3" json:"working_secrets,omitempty"`
 	// The leader has seen most of the hosts that report healthy in that rollout's last wave, and each of its new secrets work.
 	MostlyHealthy bool `protobuf:"varint,5801,opt,name=mostly_healthy,json=mostlyHealthy,proto3" json:"mostly_healthy,omitempty"`
-	// The hosts that the leader has seen healthy in that rollout, if it has new secrets.
+	// The hosts that the leader has seen healthy in that rollout, if it has new secrets or moves data.
 	HealthyHosts []byte `protobuf:"bytes,5802,opt,name=healthy_hosts,json=healthyHosts,proto3" json:"healthy_hosts,omitempty"`
 	// With no kind: the log is durable up to this command.
 	DurableIndex uint64 `protobuf:"varint,740,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`

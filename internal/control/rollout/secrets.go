@@ -15,7 +15,7 @@ type secretEvidence struct {
 	rollout string
 	// Each new secret's id is in one of these two. It is working once a host that has it has been healthy.
 	untried, working []string
-	// seen are the hosts that have been healthy, if there is a new secret.
+	// seen are the hosts that have been healthy, if there is a new secret or data folder.
 	seen          *roaring.Bitmap
 	mostlyHealthy bool
 }
@@ -33,7 +33,7 @@ func (e *secretEvidence) observe(p *progress) {
 	if len(p.Waves) == 0 {
 		return
 	}
-	if len(e.untried)+len(e.working) > 0 {
+	if len(e.untried)+len(e.working) > 0 || fleet.MovedData(p.Previous.GetRun(), p.Release.Run) != "" {
 		for hosts := roaring.AndNot(p.healthy, e.seen).Iterator(); hosts.HasNext() && len(e.untried) > 0; {
 			e.noteWorking(fleet.SecretsOn(p.Release.Run, p.state.Host(hosts.Next())))
 		}
@@ -57,7 +57,7 @@ func (e *secretEvidence) addTo(cmd *api.Command, svc *state.Service) {
 	cmd.WorkingSecrets, cmd.MostlyHealthy, cmd.HealthyHosts = nil, false, nil
 	if e.rollout == svc.Running().GetId() {
 		cmd.WorkingSecrets, cmd.MostlyHealthy = e.working, e.mostlyHealthy
-		if len(e.working) > 0 && state.RollsBack(cmd) {
+		if e.seen != nil && !e.seen.IsEmpty() && state.RollsBack(cmd) {
 			cmd.HealthyHosts = fleet.EncodeHosts(e.seen)
 		}
 	}

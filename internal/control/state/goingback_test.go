@@ -3,6 +3,7 @@ package state_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -177,4 +178,72 @@ func TestTheBuildThatStandsForTheInstalledAgentsIsNeverBarred(t *testing.T) {
 	opened(l, "installed")
 	l.Must(rollback())
 	opened(l, "installed")
+}
+
+func TestARollbackDoesNotUndoAMoveOfDataThatHostsHaveServedWith(t *testing.T) {
+	l := withData(t)
+	applyRun(l, false, func(run *api.Run) { run.Data = "new" })
+	running := opened(l, "v2")
+	seenHealthy := rollback()
+	seenHealthy.HealthyHosts = hostsUpTo(1)
+	rejected(l, seenHealthy, "fleetwave abort "+running)
+	l.Must(reach(running, 0))
+	rejected(l, rollback(), "run.data")
+	rejected(l, rollbackBy(&api.RollbackRequest{To: BuildID("v1")}), "run.data")
+	l.Must(abortOrder(running))
+
+	l = withData(t)
+	applyRun(l, false, func(run *api.Run) { run.Data = "unusable" })
+	opened(l, "v2")
+	l.Must(rollback())
+}
+
+func TestKeepingTheRecordDoesNotUndoALostRolloutsMoveOfData(t *testing.T) {
+	l := withData(t)
+	last := restoredAfter(l, func() {
+		applyRun(l, true, func(run *api.Run) { run.Data = "new" })
+		settingsOpened(l)
+	})
+	rejected(l, keepOf(last, &api.KeepRequest{Recorded: true}), "run.data")
+	l.Must(keepOf(last, &api.KeepRequest{}))
+}
+
+func TestNoHostMovesIntoAStageWithItsFormerData(t *testing.T) {
+	l := withData(t)
+	ring := func(host, ring string) *api.Command {
+		order := change(host, api.ChangeNodeRequest_ACTION_LABEL)
+		order.GetChangeNode().SetLabels = map[string]string{"ring": ring}
+		return order
+	}
+	firstStage := func(ring string) error {
+		return applyChanged(l, func(spec *api.Service) {
+			hosts := &api.Selector{Labels: map[string]*api.Values{"ring": {AnyOf: []string{ring}}}}
+			spec.Stages = []*api.RolloutStage{{Name: "first", Hosts: hosts}, {Name: "rest", Hosts: &api.Selector{}}}
+		})
+	}
+	l.Must(ring("h1", "early"))
+	if err := firstStage("early"); err != nil {
+		t.Fatal(err)
+	}
+	applyRun(l, false, func(run *api.Run) { run.Data = "new" })
+	shipped(l, "v2")
+	rejected(l, ring("h1", "late"), "former run.data")
+	if err := firstStage("late"); err == nil || !strings.Contains(err.Error(), "former run.data") {
+		t.Errorf("the file has been answered with %v", err)
+	}
+	l.Must(ring("h2", "late"))
+	l.Must(succeed(entered(l, 1, l.Svc().Stable().Sequence), 3))
+	l.Must(ring("h1", "late"))
+}
+
+func TestADeletedServiceKeepsNoTurns(t *testing.T) {
+	l := New(t, 3, &api.Policy{MaxUnavailable: &api.Amount{Hosts: 1}})
+	shipped(l, "v1")
+	opened(l, "v2")
+	l.Must(&api.Command{Kind: &api.Command_LetSwitch{LetSwitch: hostsUpTo(1)}})
+	spec := l.Svc().Spec
+	l.Must(&api.Command{Kind: &api.Command_DeleteService{DeleteService: &api.ServiceOrder{}}})
+	if l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}}); l.Svc().Turns != nil {
+		t.Errorf("its hosts take turns: %v", l.Svc().Turns)
+	}
 }

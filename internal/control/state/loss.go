@@ -209,7 +209,12 @@ func (svc *Service) checkNothingMoves(last *api.Goal, releases ...*api.Release) 
 	}
 	stages := stagesIn(last)
 	for i, r := range releases {
-		if now := stages[min(i, len(stages)-1)].stable; now != nil && r != nil && fleet.Moved(now.Run, r.Run) != "" {
+		stage := stages[min(i, len(stages)-1)]
+		now := stage.stable
+		if wave := stage.wave.GetRelease(); wave != nil && wave.Rollout != svc.Running().GetId() && fleet.MovedData(wave.Run, r.GetRun()) != "" {
+			now = wave
+		}
+		if now != nil && r != nil && fleet.Moved(now.Run, r.Run) != "" {
 			return reject(Conflict, "the hosts of %s have another %s than is on record, which this would take back: "+
 				"keep what they run, or apply the file that you want and choose with --build", svc.Name(), fleet.Moved(now.Run, r.Run))
 		}

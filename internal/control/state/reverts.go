@@ -241,6 +241,9 @@ func (s *State) noteReverts(svc *Service, revert *api.Commit) {
 		svc.notifyOfRevert(culprit, "commit.reverted")
 		s.record(byTrain, "commit %s of %s reverts the culprit %s and %d commits that conflict with it",
 			fleet.Short(revert.Id), svc.Name(), fleet.Short(culprit.Id), len(reverted[i+1:]))
+	} else if culprit.Trial.GetHeld() != nil || culprit.HoldOrder != nil { // Receivers have been told that it is held.
+		svc.announce(fmt.Sprintf("%s-%s-reverted-by-%s", svc.Name(), fleet.Short(culprit.Id), fleet.Short(revert.Id)),
+			&api.Notice{Type: "commit.reverted", Commit: culprit.Id})
 	}
 }
 

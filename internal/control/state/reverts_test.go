@@ -467,3 +467,12 @@ func TestTheIDOfARevertsWebhookNamesItsService(t *testing.T) {
 		t.Errorf("the id is %s", id)
 	}
 }
+
+func TestTheRevertOfAHeldCommitIsAnnouncedWhoeverMadeIt(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("risky")
+	l.Must(holdOrder("risky"))
+	if observe(l, &api.Commit{Id: "theirs", Reverts: []string{"risky"}}); notices(l, "commit.reverted") != 1 {
+		t.Errorf("the webhooks are %v", l.Svc().Outbox)
+	}
+}

@@ -129,7 +129,7 @@ func (s *State) checkReturns(svc *Service, cmd *api.Command, f fault) error {
 			}
 		}
 	}
-	return nil
+	return svc.checkRunningKeepsData(cmd)
 }
 
 func isUndone(r *api.Rollout) bool {

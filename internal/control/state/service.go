@@ -194,6 +194,9 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	if err := svc.checkMoveOfAddress(spec.Run); err != nil {
 		return nil, err
 	}
+	if err := s.checkStageKeepsData(svc, spec, s.Members(svc), s.Host); err != nil {
+		return nil, err
+	}
 	if !s.removeEmptyStages(svc, spec.Stages) {
 		if err := svc.checkNewStages(spec.Stages); err != nil {
 			return nil, err
@@ -256,7 +259,7 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	svc.ShippedSeq, svc.ThawedSeq, svc.FloorSeq, svc.FloorSettlesMs, svc.UnreadSinceMs = 0, 0, 0, 0, 0
 	svc.CanaryGroups, svc.CanaryRounds, svc.DoubtedHosts, svc.Incidents = nil, nil, nil, nil
 	svc.setCanaryRuns(nil)
-	svc.Changes, svc.Recalls = nil, nil
+	svc.Changes, svc.Recalls, svc.Turns, svc.EarlyWaves = nil, nil, nil, nil
 	s.dropSecrets(func(secret *api.Secret) bool { return secret.Service == svc.Name() })
 	s.record(cmd.By, "deleted service %s%s", svc.Name(), suffix(": ", cmd.GetDeleteService().GetReason()))
 }
