@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // A Request is the message of one of the API's orders.
@@ -54,7 +53,7 @@ type View struct {
 // GoodFor returns the stable release of a host's stage, and its fallback. listsHost reports whether an assignment names that host.
 func GoodFor(goal *api.Goal, listsHost func(*api.Assignment) bool) *api.GoodReleases {
 	for _, a := range goal.GetAssignments() {
-		if a.Good != nil && !fleet.IsAhead(a) && (a.AllHosts || listsHost(a)) {
+		if a.Good != nil && !isAhead(a) && (a.AllHosts || listsHost(a)) {
 			return a.Good
 		}
 	}

@@ -3,9 +3,9 @@ package told
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // A secret has every version that has been confirmed, oldest first.
@@ -87,10 +87,12 @@ func (m *Model) noteVersion(e event, request *api.SetSecretRequest) {
 	s.versions, s.changedAt, s.unsure = append(s.versions, &version{id: id, setAt: m.now, held: !request.RollOut}), m.now, false
 }
 
+func isAhead(a *api.Assignment) bool { return strings.HasPrefix(a.Group, "ahead-") }
+
 // AheadIn returns the releases that a goal gives to hosts which have kept the secrets of a rollout that an operator has ended.
 func AheadIn(goal *api.Goal) (releases []*api.Release) {
 	for _, a := range goal.GetAssignments() {
-		if fleet.IsAhead(a) {
+		if isAhead(a) {
 			releases = append(releases, a.Release)
 		}
 	}
