@@ -93,7 +93,9 @@ func (s *supervisor) handOver(agent *session, origin string) {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	unchanged := s.isSettled() && s.serving == p && maps.Equal(s.fronts, fronts) && s.agent == agent && !agent.ended
+	canExit, releaseLog := s.log.hold() // Nothing would serve while the successor waited for the disk to let this process go.
+	defer releaseLog()
+	unchanged := canExit && s.isSettled() && s.serving == p && maps.Equal(s.fronts, fronts) && s.agent == agent && !agent.ended
 	if !unchanged {
 		return
 	}

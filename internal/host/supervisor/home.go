@@ -2,6 +2,8 @@ package supervisor
 
 import (
 	"context"
+	"os"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -81,6 +83,24 @@ func (s *supervisor) noteWholeRun(p *program) {
 		p.template.home(p.order).NoteWholeRun(boot.Add(time.Duration(status.StartedNs)), boot.Add(time.Duration(status.ReadyNs)))
 		return true
 	})
+}
+
+// keepHomesLinked is for programs whose home was moved out of the agent's data folder while they ran. They reach it by a link in there, and must
+// be able to save after that folder has been emptied.
+func (s *supervisor) keepHomesLinked() {
+	s.mu.Lock()
+	programs := slices.DeleteFunc(slices.Clone(s.programs), func(p *program) bool {
+		return p.status.ReadyNs == 0 || p.order.GetUsersDir() == "" || !fleet.HasOwnHome(p.run)
+	})
+	s.mu.Unlock()
+	for _, p := range programs {
+		link := homeOf(p.order, p.template.uid())
+		if target, err := os.Readlink(link); err == nil {
+			p.movedHome = target
+		} else if p.movedHome != "" {
+			volume.RestoreHomeLink(link, p.movedHome)
+		}
+	}
 }
 
 func holdsInTime(ctx context.Context, condition func() bool) bool {

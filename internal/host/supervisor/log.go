@@ -41,12 +41,8 @@ func openLog(dir string) *logFile { return &logFile{path: filepath.Join(dir, log
 func (l *logFile) Write(text []byte) (int, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.idle != nil {
-		select {
-		case <-l.idle:
-		default:
-			return len(text), nil
-		}
+	if l.hangs() {
+		return len(text), nil
 	}
 	idle, own := make(chan struct{}), bytes.Clone(text)
 	l.idle = idle
@@ -59,6 +55,22 @@ func (l *logFile) Write(text []byte) (int, error) {
 	case <-time.After(logHangsAfter):
 	}
 	return len(text), nil
+}
+
+// hold keeps further writes from beginning, and reports whether the last has ended. A process cannot exit while one hangs.
+func (l *logFile) hold() (ended bool, release func()) {
+	l.mu.Lock()
+	return !l.hangs(), l.mu.Unlock
+}
+
+// hangs reports whether a write is under way that Write has given up waiting for. The caller holds mu.
+func (l *logFile) hangs() bool {
+	select {
+	case <-l.idle:
+		return false
+	default:
+		return l.idle != nil
+	}
 }
 
 func (l *logFile) write(text []byte) {

@@ -2,12 +2,16 @@ package supervisor
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 )
 
 func TestALogOnADiskThatHangsHoldsNoProgramUp(t *testing.T) {
@@ -43,4 +47,31 @@ func TestACrashIsExplainedByItsLastWordsEvenIfTheLogIsSlow(t *testing.T) {
 			r.awaitFault(p.Id, api.Program_FAULT_CRASHED, `status 3, after writing "last words"`)
 		})
 	}
+}
+
+func TestASupervisorStaysWhileAWriteToItsLogHangs(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_NONE)
+	path := filepath.Join(r.dir, logName)
+	if err := errors.Join(os.MkdirAll(r.dir, 0o700), syscall.Mkfifo(path, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	log, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	// The pipes hold less than this, so the program gets further only once the log has begun to drop its output.
+	p := r.serve([]string{"sh", "-c", `yes | head -c 1000000; exec sleep 600`})
+	supervisortest.Eventually(r, "the log hangs", func() bool {
+		name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", p.Pid))
+		return string(name) == "sleep\n"
+	})
+	pid := r.supervisorPID()
+	askToHandOver(r.dir)
+	if time.Sleep(time.Second); !r.seen.Alive(pid) {
+		t.Fatal("it has tried to exit")
+	}
+	go io.Copy(io.Discard, log)
+	r.handOver()
+	r.awaitAdoption(p)
 }

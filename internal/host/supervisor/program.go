@@ -57,6 +57,8 @@ type program struct {
 	notifier   *health.Notifier // nil unless it inherits the socket, and this supervisor started it
 	endSetUp   func()           // see watchSetUp; nil unless this supervisor started it
 
+	movedHome string // where its home leads, if that is a link; used only by keepHomesLinked
+
 	warnedOfSteering bool // the log says why the kernel cannot steer to it; used only by its own goroutine
 
 	// Guarded by supervisor.mu.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -85,17 +86,24 @@ func ReplaceByOrigin(ctx context.Context, parent string, withdrawn func(origin s
 func (r replacement) run(ctx context.Context) {
 	began, nextAsk := time.Now(), r.askAfter
 	asked := map[string]time.Time{} // when each folder's supervisor was first asked while it could have complied
+	owed := map[string]bool{}       // the folders whose supervisors have yet to be asked
 	for spared := true; spared; spared = spared && wait.Sleep(ctx, troubleLasts/5) {
 		spared = false
 		age := time.Since(began)
-		ask := age >= nextAsk
-		if ask {
+		due := age >= nextAsk
+		if due {
 			nextAsk = age + min(max(age, r.slack), maxHandOverPause)
 		}
 		killEach(r.parent+"/", func(path, dir string) bool {
 			if !r.matches(path) || hasGivenWay(path) {
 				return false
 			}
+			ask := due || owed[dir]
+			if owed[dir] = ask; waitsForDisk(path) {
+				spared = true // It still passes clients on. Neither a hand-over nor a kill could end it, and no successor serves until it has ended.
+				return false
+			}
+			delete(owed, dir)
 			p, since := settledProgram(dir)
 			if at := asked[dir]; !at.IsZero() && (p == nil || since.After(at)) {
 				delete(asked, dir) // It was right to stay, and is asked again.
@@ -113,6 +121,15 @@ func (r replacement) run(ctx context.Context) {
 			return kill
 		})
 	}
+}
+
+// waitsForDisk reports whether a thread of a process is in a wait that no signal ends.
+func waitsForDisk(procPath string) bool {
+	threads, _ := filepath.Glob(procPath + "/task/*/status")
+	return slices.ContainsFunc(threads, func(path string) bool {
+		status, _ := os.ReadFile(path)
+		return strings.Contains(string(status), "\nState:\tD")
+	})
 }
 
 // settledProgram returns the only program of a folder's supervisor, if that serves and is healthy, and since when that has been so.

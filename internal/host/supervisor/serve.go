@@ -125,6 +125,7 @@ func serve(dir string) error {
 			s.update(s.shutDown)
 		case <-folderCheck.C:
 			s.restoreRunFolder()
+			s.keepHomesLinked()
 			s.checkFolder()
 		}
 	}

@@ -111,6 +111,24 @@ func (k *Keeper) moveHomesOut() {
 	}
 }
 
+// relinkHomes is for an emptied data folder. A program that has run since its home was moved reaches it only by the link in there.
+func (k *Keeper) relinkHomes() {
+	for _, id := range usersWithHomes(UsersDir(k.recordsDir())) {
+		if known, _ := readRecord(HomeIn(UsersDir(k.recordsDir()), id)); known != nil {
+			RestoreHomeLink(HomeIn(UsersDir(k.DataDir), id), known.Path)
+		}
+	}
+}
+
+// RestoreHomeLink makes a link to a home that has files, if nothing has the link's name.
+func RestoreHomeLink(link, home string) {
+	if _, err := os.Lstat(link); errors.Is(err, fs.ErrNotExist) && HasKeptFiles(home) {
+		_ = atomicfile.MkdirAll(filepath.Dir(filepath.Dir(link)), 0o755)
+		_ = atomicfile.EnsureDir(filepath.Dir(link), 0o711)
+		setLink(link, home)
+	}
+}
+
 // programsReachHomes reports whether a running program that can reach the agent's data folder can follow a link from there to the homes.
 func (k *Keeper) programsReachHomes() bool {
 	for dir := filepath.Dir(k.homesDir()); dir != filepath.Dir(dir) && !isWithin(k.DataDir, dir); dir = filepath.Dir(dir) {

@@ -198,3 +198,15 @@ func TestNoProgramLeavesTheFilesOfAHomeBehind(t *testing.T) {
 	}
 	do(t, exec.Command("sh", "-c", strings.Split(err.Error(), "`")[1]).Run(), k.CheckHomeFollows("db", own, next))
 }
+
+func TestAProgramWhoseHomeWasMovedReachesItAfterTheDataFolderWasEmptied(t *testing.T) {
+	needRoot(t)
+	k := newKeeper(t)
+	id, err := ClaimIDs(UsersDir(k.DataDir), "db")
+	former := writeOrders(t, HomeIn(UsersDir(k.DataDir), id))
+	do(t, err, k.AdoptAll())
+	empty(t, k.DataDir)
+	if do(t, k.AdoptAll()); !isFile(former + "/orders") {
+		t.Error("its home leads nowhere")
+	}
+}

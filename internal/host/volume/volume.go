@@ -132,6 +132,7 @@ func (k *Keeper) Adopt(service, data string) error {
 // AdoptAll records the users and the named folders that only the agent's data folder knows of, and moves the homes with files out of it.
 func (k *Keeper) AdoptAll() (err error) {
 	k.shareClaims()
+	k.relinkHomes()
 	k.moveHomesOut()
 	k.shareClaims()
 	links := filepath.Join(k.DataDir, volumesName)
