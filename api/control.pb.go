@@ -6784,6 +6784,96 @@ func (x *EnrolRequest) GetSignature() []byte {
 	return nil
 }
 
+type IntroduceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The host's, in DER. Without one, the call only asks which hosts may have been forgotten.
+	Certificate   []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IntroduceRequest) Reset() {
+	*x = IntroduceRequest{}
+	mi := &file_control_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IntroduceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IntroduceRequest) ProtoMessage() {}
+
+func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IntroduceRequest.ProtoReflect.Descriptor instead.
+func (*IntroduceRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *IntroduceRequest) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+type IntroduceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The numbers that hosts may have been given in entries that have been lost, and that none has on record.
+	OffRecord     []byte `protobuf:"bytes,1,opt,name=off_record,json=offRecord,proto3" json:"off_record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IntroduceResponse) Reset() {
+	*x = IntroduceResponse{}
+	mi := &file_control_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IntroduceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IntroduceResponse) ProtoMessage() {}
+
+func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IntroduceResponse.ProtoReflect.Descriptor instead.
+func (*IntroduceResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *IntroduceResponse) GetOffRecord() []byte {
+	if x != nil {
+		return x.OffRecord
+	}
+	return nil
+}
+
 type RenewRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty to keep the present one.
@@ -6794,7 +6884,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6806,7 +6896,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6819,7 +6909,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -6842,7 +6932,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6854,7 +6944,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6867,7 +6957,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -6899,7 +6989,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6911,7 +7001,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6924,7 +7014,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 type GetRosterRequest struct {
@@ -6935,7 +7025,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6947,7 +7037,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6960,7 +7050,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 type ObserveCommitsRequest struct {
@@ -6982,7 +7072,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6994,7 +7084,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7007,7 +7097,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -7077,7 +7167,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7089,7 +7179,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7102,7 +7192,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -7155,7 +7245,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7167,7 +7257,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7180,7 +7270,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Setback) GetCommit() string {
@@ -7235,7 +7325,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7247,7 +7337,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7260,7 +7350,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -7339,7 +7429,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7351,7 +7441,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7364,7 +7454,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Change) GetCommit() string {
@@ -7391,7 +7481,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7403,7 +7493,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7416,7 +7506,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -7456,7 +7546,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7468,7 +7558,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7481,7 +7571,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{92}
+	return file_control_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -7592,7 +7682,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7604,7 +7694,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7617,7 +7707,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{93}
+	return file_control_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -7696,7 +7786,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7708,7 +7798,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7721,7 +7811,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{94}
+	return file_control_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -7780,7 +7870,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7792,7 +7882,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7805,7 +7895,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{95}
+	return file_control_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -7855,7 +7945,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7867,7 +7957,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7880,7 +7970,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{96}
+	return file_control_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -8598,7 +8688,12 @@ const file_control_proto_rawDesc = "" +
 	"\fEnrolRequest\x12!\n" +
 	"\ftoken_secret\x18\x01 \x01(\fR\vtokenSecret\x12&\n" +
 	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"(\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"4\n" +
+	"\x10IntroduceRequest\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"2\n" +
+	"\x11IntroduceResponse\x12\x1d\n" +
+	"\n" +
+	"off_record\x18\x01 \x01(\fR\toffRecord\"(\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x7f\n" +
 	"\vCredentials\x12 \n" +
@@ -8763,7 +8858,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06Record\x12\x1b.fleetwave.v1.RecordRequest\x1a\x12.fleetwave.v1.Done2\x9c\x01\n" +
 	"\x06Status\x12F\n" +
 	"\tGetStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse\x12J\n" +
-	"\vWatchStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse0\x012\xfb\x03\n" +
+	"\vWatchStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse0\x012\xc9\x04\n" +
 	"\n" +
 	"Membership\x12>\n" +
 	"\x05Enrol\x12\x1a.fleetwave.v1.EnrolRequest\x1a\x19.fleetwave.v1.Credentials\x12X\n" +
@@ -8772,7 +8867,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05Renew\x12\x1a.fleetwave.v1.RenewRequest\x1a\x19.fleetwave.v1.Credentials\x12A\n" +
 	"\tGetRoster\x12\x1e.fleetwave.v1.GetRosterRequest\x1a\x14.fleetwave.v1.Signed\x12U\n" +
 	"\fFetchSecrets\x12!.fleetwave.v1.FetchSecretsRequest\x1a\".fleetwave.v1.FetchSecretsResponse\x127\n" +
-	"\x05Leave\x12\x1a.fleetwave.v1.LeaveRequest\x1a\x12.fleetwave.v1.Done2\xd5\x03\n" +
+	"\x05Leave\x12\x1a.fleetwave.v1.LeaveRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
+	"\tIntroduce\x12\x1e.fleetwave.v1.IntroduceRequest\x1a\x1f.fleetwave.v1.IntroduceResponse2\xd5\x03\n" +
 	"\bBuilding\x12I\n" +
 	"\x0eObserveCommits\x12#.fleetwave.v1.ObserveCommitsRequest\x1a\x12.fleetwave.v1.Done\x12R\n" +
 	"\vClaimCommit\x12 .fleetwave.v1.ClaimCommitRequest\x1a!.fleetwave.v1.ClaimCommitResponse\x12R\n" +
@@ -8794,7 +8890,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 109)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 111)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -8881,131 +8977,133 @@ var file_control_proto_goTypes = []any{
 	(*RackStatus)(nil),                  // 82: fleetwave.v1.RackStatus
 	(*Flow)(nil),                        // 83: fleetwave.v1.Flow
 	(*EnrolRequest)(nil),                // 84: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 85: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 86: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 87: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 88: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 89: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 90: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 91: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 92: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 93: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 94: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 95: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 96: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 97: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 98: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 99: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 100: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 101: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 102: fleetwave.v1.DescribeResponse.StoresBehindEntry
-	nil,                                 // 103: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 104: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 105: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 106: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 107: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 108: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 109: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 110: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 111: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 112: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 113: fleetwave.v1.Stamp
-	(*Release)(nil),                     // 114: fleetwave.v1.Release
-	(*Selector)(nil),                    // 115: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 116: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 117: fleetwave.v1.Signed
-	(*Node)(nil),                        // 118: fleetwave.v1.Node
-	(*Policy)(nil),                      // 119: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 120: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 121: fleetwave.v1.Commit
-	(*CanaryRun)(nil),                   // 122: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 123: fleetwave.v1.Role
-	(*Limits)(nil),                      // 124: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 125: fleetwave.v1.Incident
-	(*Tree)(nil),                        // 126: fleetwave.v1.Tree
-	(*Proposal)(nil),                    // 127: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 128: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 129: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 130: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 131: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 132: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 133: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 134: fleetwave.v1.ListProvidersResponse
+	(*IntroduceRequest)(nil),            // 85: fleetwave.v1.IntroduceRequest
+	(*IntroduceResponse)(nil),           // 86: fleetwave.v1.IntroduceResponse
+	(*RenewRequest)(nil),                // 87: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 88: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 89: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 90: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 91: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 92: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 93: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 94: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 95: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 96: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 97: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 98: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 99: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 100: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 101: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 102: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 103: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 104: fleetwave.v1.DescribeResponse.StoresBehindEntry
+	nil,                                 // 105: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 106: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 107: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 108: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 109: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 110: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 111: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 112: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 113: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 114: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 115: fleetwave.v1.Stamp
+	(*Release)(nil),                     // 116: fleetwave.v1.Release
+	(*Selector)(nil),                    // 117: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 118: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 119: fleetwave.v1.Signed
+	(*Node)(nil),                        // 120: fleetwave.v1.Node
+	(*Policy)(nil),                      // 121: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 122: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 123: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 124: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 125: fleetwave.v1.Role
+	(*Limits)(nil),                      // 126: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 127: fleetwave.v1.Incident
+	(*Tree)(nil),                        // 128: fleetwave.v1.Tree
+	(*Proposal)(nil),                    // 129: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 130: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 131: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 132: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 133: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 134: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 135: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 136: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	112, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	114, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	21,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	21,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	113, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	115, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	10,  // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	100, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	112, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	102, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	114, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	20,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	21,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	76,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	19,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	93,  // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
-	114, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	115, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	114, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	114, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	114, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	116, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	95,  // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
+	116, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	117, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	116, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	116, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	116, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	118, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	18,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	117, // 19: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	118, // 20: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	119, // 21: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	120, // 22: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	119, // 19: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	120, // 20: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	121, // 21: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	122, // 22: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,   // 23: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	121, // 24: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	123, // 24: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	37,  // 25: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	121, // 26: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	123, // 26: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	38,  // 27: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
 	75,  // 28: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
 	75,  // 29: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	121, // 30: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	123, // 30: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
 	43,  // 31: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	122, // 32: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	115, // 33: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	124, // 32: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	117, // 33: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	49,  // 34: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	118, // 35: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	120, // 35: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	50,  // 36: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 37: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	101, // 38: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	123, // 39: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	115, // 40: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	124, // 41: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	103, // 38: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	125, // 39: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	117, // 40: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	126, // 41: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
 	58,  // 42: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	113, // 43: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	118, // 44: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	102, // 45: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	103, // 46: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	104, // 47: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	105, // 48: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	106, // 49: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	107, // 50: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	115, // 43: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	120, // 44: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	104, // 45: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	105, // 46: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	106, // 47: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	107, // 48: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	108, // 49: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	109, // 50: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
 	2,   // 51: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	118, // 52: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	117, // 53: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	120, // 52: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	119, // 53: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
 	71,  // 54: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	113, // 55: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	120, // 56: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	115, // 55: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	122, // 56: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
 	80,  // 57: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
 	81,  // 58: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
 	83,  // 59: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
 	21,  // 60: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	79,  // 61: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
 	78,  // 62: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	121, // 63: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	121, // 64: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	125, // 65: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	123, // 63: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	123, // 64: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	127, // 65: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
 	76,  // 66: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
 	72,  // 67: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
 	75,  // 68: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
 	75,  // 69: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
 	75,  // 70: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
 	75,  // 71: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	121, // 72: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	123, // 72: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
 	75,  // 73: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
 	75,  // 74: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
 	75,  // 75: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
@@ -9017,31 +9115,31 @@ var file_control_proto_depIdxs = []int32{
 	75,  // 81: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
 	75,  // 82: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
 	77,  // 83: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	113, // 84: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	122, // 85: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	115, // 84: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	124, // 85: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
 	80,  // 86: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
 	83,  // 87: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
 	82,  // 88: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
 	80,  // 89: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	118, // 90: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	117, // 91: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	121, // 92: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	108, // 93: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	109, // 94: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	110, // 95: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	111, // 96: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	112, // 97: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	121, // 98: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	93,  // 99: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	93,  // 100: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	126, // 101: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	90,  // 102: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	112, // 103: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	93,  // 104: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	127, // 105: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	127, // 106: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	91,  // 107: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	91,  // 108: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	120, // 90: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	119, // 91: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	123, // 92: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	110, // 93: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	111, // 94: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	112, // 95: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	113, // 96: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	114, // 97: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	123, // 98: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	95,  // 99: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	95,  // 100: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	128, // 101: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	92,  // 102: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	114, // 103: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	95,  // 104: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	129, // 105: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	129, // 106: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	93,  // 107: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	93,  // 108: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
 	4,   // 109: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
 	16,  // 110: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
 	17,  // 111: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
@@ -9071,8 +9169,8 @@ var file_control_proto_depIdxs = []int32{
 	51,  // 135: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
 	53,  // 136: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
 	52,  // 137: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	128, // 138: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	129, // 139: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	130, // 138: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	131, // 139: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
 	55,  // 140: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
 	56,  // 141: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
 	6,   // 142: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
@@ -9088,78 +9186,80 @@ var file_control_proto_depIdxs = []int32{
 	69,  // 152: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
 	69,  // 153: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
 	84,  // 154: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	130, // 155: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	131, // 156: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	85,  // 157: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	88,  // 158: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	132, // 155: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	133, // 156: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	87,  // 157: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	90,  // 158: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
 	14,  // 159: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	87,  // 160: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	89,  // 161: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	90,  // 162: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	97,  // 163: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	99,  // 164: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	94,  // 165: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	96,  // 166: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 167: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 168: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	18,  // 169: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	23,  // 170: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 171: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 172: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	9,   // 173: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	12,  // 174: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 175: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	25,  // 176: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	132, // 177: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	120, // 178: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	120, // 179: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	31,  // 180: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	120, // 181: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 182: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	120, // 183: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	120, // 184: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	37,  // 185: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	44,  // 186: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	46,  // 187: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 188: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 189: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 190: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 191: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	48,  // 192: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	118, // 193: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	54,  // 194: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 195: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 196: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	133, // 197: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 198: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	57,  // 199: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	7,   // 200: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	3,   // 201: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	65,  // 202: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 203: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 204: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	60,  // 205: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 206: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	67,  // 207: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	18,  // 208: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 209: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	70,  // 210: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	70,  // 211: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	86,  // 212: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	134, // 213: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	86,  // 214: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	86,  // 215: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	117, // 216: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	15,  // 217: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 218: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 219: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	92,  // 220: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	98,  // 221: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 222: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	95,  // 223: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 224: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	167, // [167:225] is the sub-list for method output_type
-	109, // [109:167] is the sub-list for method input_type
+	89,  // 160: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	85,  // 161: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	91,  // 162: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	92,  // 163: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	99,  // 164: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	101, // 165: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	96,  // 166: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	98,  // 167: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 168: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 169: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	18,  // 170: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	23,  // 171: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 172: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 173: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	9,   // 174: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	12,  // 175: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 176: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	25,  // 177: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	134, // 178: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	122, // 179: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	122, // 180: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	31,  // 181: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	122, // 182: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 183: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	122, // 184: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	122, // 185: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	37,  // 186: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	44,  // 187: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	46,  // 188: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 189: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 190: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 191: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 192: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	48,  // 193: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	120, // 194: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	54,  // 195: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 196: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 197: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	135, // 198: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 199: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	57,  // 200: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	7,   // 201: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	3,   // 202: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	65,  // 203: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 204: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 205: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	60,  // 206: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 207: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	67,  // 208: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	18,  // 209: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 210: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	70,  // 211: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	70,  // 212: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	88,  // 213: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	136, // 214: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	88,  // 215: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	88,  // 216: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	119, // 217: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	15,  // 218: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 219: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	86,  // 220: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	3,   // 221: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	94,  // 222: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	100, // 223: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 224: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	97,  // 225: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 226: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	168, // [168:227] is the sub-list for method output_type
+	109, // [109:168] is the sub-list for method input_type
 	109, // [109:109] is the sub-list for extension type_name
 	109, // [109:109] is the sub-list for extension extendee
 	0,   // [0:109] is the sub-list for field type_name
@@ -9180,7 +9280,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   109,
+			NumMessages:   111,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -151,6 +151,8 @@ const (
 	MembershipFetchSecretsProcedure = "/fleetwave.v1.Membership/FetchSecrets"
 	// MembershipLeaveProcedure is the fully-qualified name of the Membership's Leave RPC.
 	MembershipLeaveProcedure = "/fleetwave.v1.Membership/Leave"
+	// MembershipIntroduceProcedure is the fully-qualified name of the Membership's Introduce RPC.
+	MembershipIntroduceProcedure = "/fleetwave.v1.Membership/Introduce"
 	// BuildingObserveCommitsProcedure is the fully-qualified name of the Building's ObserveCommits RPC.
 	BuildingObserveCommitsProcedure = "/fleetwave.v1.Building/ObserveCommits"
 	// BuildingClaimCommitProcedure is the fully-qualified name of the Building's ClaimCommit RPC.
@@ -1659,6 +1661,8 @@ type MembershipClient interface {
 	FetchSecrets(context.Context, *api.FetchSecretsRequest) (*api.FetchSecretsResponse, error)
 	// For a host that is allowed to: retires the caller and revokes its key. Running rollouts still count it.
 	Leave(context.Context, *api.LeaveRequest) (*api.Done, error)
+	// For relays: puts a host on record again, if a restore has forgotten it.
+	Introduce(context.Context, *api.IntroduceRequest) (*api.IntroduceResponse, error)
 }
 
 // NewMembershipClient constructs a client for the fleetwave.v1.Membership service. By default, it
@@ -1714,6 +1718,12 @@ func NewMembershipClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(membershipMethods.ByName("Leave")),
 			connect.WithClientOptions(opts...),
 		),
+		introduce: connect.NewClient[api.IntroduceRequest, api.IntroduceResponse](
+			httpClient,
+			baseURL+MembershipIntroduceProcedure,
+			connect.WithSchema(membershipMethods.ByName("Introduce")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -1726,6 +1736,7 @@ type membershipClient struct {
 	getRoster     *connect.Client[api.GetRosterRequest, api.Signed]
 	fetchSecrets  *connect.Client[api.FetchSecretsRequest, api.FetchSecretsResponse]
 	leave         *connect.Client[api.LeaveRequest, api.Done]
+	introduce     *connect.Client[api.IntroduceRequest, api.IntroduceResponse]
 }
 
 // Enrol calls fleetwave.v1.Membership.Enrol.
@@ -1791,6 +1802,15 @@ func (c *membershipClient) Leave(ctx context.Context, req *api.LeaveRequest) (*a
 	return nil, err
 }
 
+// Introduce calls fleetwave.v1.Membership.Introduce.
+func (c *membershipClient) Introduce(ctx context.Context, req *api.IntroduceRequest) (*api.IntroduceResponse, error) {
+	response, err := c.introduce.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // MembershipHandler is an implementation of the fleetwave.v1.Membership service.
 type MembershipHandler interface {
 	Enrol(context.Context, *api.EnrolRequest) (*api.Credentials, error)
@@ -1803,6 +1823,8 @@ type MembershipHandler interface {
 	FetchSecrets(context.Context, *api.FetchSecretsRequest) (*api.FetchSecretsResponse, error)
 	// For a host that is allowed to: retires the caller and revokes its key. Running rollouts still count it.
 	Leave(context.Context, *api.LeaveRequest) (*api.Done, error)
+	// For relays: puts a host on record again, if a restore has forgotten it.
+	Introduce(context.Context, *api.IntroduceRequest) (*api.IntroduceResponse, error)
 }
 
 // NewMembershipHandler builds an HTTP handler from the service implementation. It returns the path
@@ -1854,6 +1876,12 @@ func NewMembershipHandler(svc MembershipHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(membershipMethods.ByName("Leave")),
 		connect.WithHandlerOptions(opts...),
 	)
+	membershipIntroduceHandler := connect.NewUnaryHandlerSimple(
+		MembershipIntroduceProcedure,
+		svc.Introduce,
+		connect.WithSchema(membershipMethods.ByName("Introduce")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fleetwave.v1.Membership/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case MembershipEnrolProcedure:
@@ -1870,6 +1898,8 @@ func NewMembershipHandler(svc MembershipHandler, opts ...connect.HandlerOption) 
 			membershipFetchSecretsHandler.ServeHTTP(w, r)
 		case MembershipLeaveProcedure:
 			membershipLeaveHandler.ServeHTTP(w, r)
+		case MembershipIntroduceProcedure:
+			membershipIntroduceHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1905,6 +1935,10 @@ func (UnimplementedMembershipHandler) FetchSecrets(context.Context, *api.FetchSe
 
 func (UnimplementedMembershipHandler) Leave(context.Context, *api.LeaveRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Membership.Leave is not implemented"))
+}
+
+func (UnimplementedMembershipHandler) Introduce(context.Context, *api.IntroduceRequest) (*api.IntroduceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Membership.Introduce is not implemented"))
 }
 
 // BuildingClient is a client for the fleetwave.v1.Building service.

@@ -48,7 +48,7 @@ func scriptParams(files ...string) testscript.Params {
 			"blamed": blamed, "reverted": reverted, "occupy": occupy,
 			// These are in recovery_test.go.
 			"forget-past": forgetPast, "eventually-revoked": eventuallyRevoked, "movable-clock": movableClock, "age": age,
-			"list-revoked": listRevoked,
+			"list-revoked": listRevoked, "lurk": lurk,
 			// This is in forge_test.go.
 			"forge": startForge,
 			// These are in signals_test.go.

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,7 +16,9 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 // forget-past CONTROLLER... empties the data folders of stopped controllers, and gives them the member list of `fleet create` again.
@@ -65,6 +69,22 @@ func eventuallyRevoked(ts *testscript.TestScript, _ bool, args []string) {
 			ts.Fatalf("%s has not heard of the revocation", n.Name)
 		}
 	}
+}
+
+// lurk FOLDER keeps a host's connection to a relay open until the script ends, and never calls a controller.
+func lurk(ts *testscript.TestScript, _ bool, args []string) {
+	id, err := identity.Load(ts.MkAbs(args[0]))
+	ts.Check(err)
+	ctx, cancel := context.WithCancel(context.Background())
+	ts.Defer(cancel)
+	go func() {
+		for wait.Sleep(ctx, 100*time.Millisecond) {
+			if conn, err := wire.Dial(ctx, id, id.Servers(api.Role_ROLE_RELAY)[0], wire.HostLink); err == nil {
+				_, _ = io.Copy(io.Discard, conn)
+				conn.Close()
+			}
+		}
+	}()
 }
 
 // movable-clock lets age move the wall clock of the script's commands, and of a fleet that is started afterwards.

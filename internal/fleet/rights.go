@@ -258,6 +258,14 @@ func IsForgotten(list *api.MemberList, n *api.Node) bool {
 	return NeedsRecord(n) && HasForgottenKey(list, n)
 }
 
+// LastRestore returns a number that rises whenever a member list shows that the controllers have lost records. It is zero until then.
+func LastRestore(list *api.MemberList) (last uint64) {
+	for _, lost := range list.GetForgottenSerials() {
+		last = max(last, lost.Last)
+	}
+	return last
+}
+
 // HasForgottenKey reports whether a node got its key in entries that a restore has lost.
 func HasForgottenKey(list *api.MemberList, n *api.Node) bool {
 	return slices.ContainsFunc(list.GetForgottenSerials(), func(r *api.SerialRange) bool {

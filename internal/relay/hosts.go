@@ -54,7 +54,11 @@ func (r *relay) serveHost(ctx context.Context, conn *wire.Conn) {
 		r.log.Warn("refusing a host", "host", conn.Peer().Name, "reason", err)
 		return
 	}
-	defer r.locked(func(time.Duration) { h.link.Close() })
+	r.locked(func(time.Duration) { r.introduced[conn] = 0 })
+	defer r.locked(func(time.Duration) {
+		h.link.Close()
+		delete(r.introduced, conn)
+	})
 
 	pace := rate.NewLimiter(hostMessagesPerSecond, hostMessageBurst)
 	for pace.Wait(ctx) == nil {

@@ -54,6 +54,8 @@ type relay struct {
 
 	mu     sync.Mutex
 	driver *relaydriver.Relay
+	// introduced has every host's connection, and the restore after which the controllers were last known to have that host on record.
+	introduced map[*wire.Conn]uint64
 }
 
 // Run listens, and serves until ctx ends.
@@ -68,7 +70,7 @@ func Run(ctx context.Context, cfg Config) error {
 // Serve is Run on a server that is already listening. It closes the server.
 func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 	core := aggregate.New(cfg.Identity.Open)
-	r := &relay{id: cfg.Identity, log: cfg.Log, board: statusapi.New(), driver: relaydriver.New(core)}
+	r := &relay{id: cfg.Identity, log: cfg.Log, board: statusapi.New(), driver: relaydriver.New(core), introduced: map[*wire.Conn]uint64{}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer r.running.Wait()
 	defer cancel()
@@ -85,6 +87,7 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 	r.running.Go(func() { r.accept(ctx, hosts) })
 	r.running.Go(func() { r.expire(ctx) })
 	r.running.Go(func() { r.plan(ctx) })
+	r.running.Go(func() { r.keepIntroducing(ctx) })
 	err := uplink.Run(ctx, uplink.Config{Identity: cfg.Identity, Log: r.log, DirectoryVersion: r.directoryVersion}, r.follow)
 	if ctx.Err() != nil {
 		return nil

@@ -96,6 +96,7 @@ var mayCall = map[string][]api.Role{
 
 	apiconnect.MembershipFetchSecretsProcedure: {api.Role_ROLE_HOST},
 	apiconnect.MembershipLeaveProcedure:        {api.Role_ROLE_HOST},
+	apiconnect.MembershipIntroduceProcedure:    {api.Role_ROLE_RELAY},
 
 	apiconnect.BuildingObserveCommitsProcedure: builders,
 	apiconnect.BuildingClaimCommitProcedure:    builders,

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"time"
@@ -149,6 +150,32 @@ func (m membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Cred
 		return nil, err
 	}
 	return t.credentials(authority, n)
+}
+
+// Introduce is for hosts that do not renew after a restore, such as those of 0.3.0, or a thief's. A relay cannot make a certificate up.
+func (m membership) Introduce(ctx context.Context, req *api.IntroduceRequest) (*api.IntroduceResponse, error) {
+	if len(req.Certificate) == 0 {
+		return read(ctx, func(t *term) (*api.IntroduceResponse, uint64, error) {
+			return &api.IntroduceResponse{OffRecord: fleet.EncodeHosts(t.state.ForgottenNumbers())}, 0, nil
+		})
+	}
+	var host *api.Node
+	cert, err := x509.ParseCertificate(req.Certificate)
+	if err == nil {
+		host, err = m.Identity.Verify(cert)
+	}
+	if err != nil {
+		return nil, wire.Refusal(connect.CodeInvalidArgument, err)
+	}
+	if err := termOf(ctx).recoverHost(host); err != nil {
+		return nil, err
+	}
+	return read(ctx, func(t *term) (*api.IntroduceResponse, uint64, error) {
+		if !bytes.Equal(t.state.Node(host.Name).GetPublicKey(), host.PublicKey) {
+			return nil, 0, &state.Rejection{Kind: state.Conflict, Message: "the fleet does not know this key as " + host.Name + "'s"}
+		}
+		return &api.IntroduceResponse{}, t.state.DecidedIndex(), nil
+	})
 }
 
 // recoverHost puts a host on record again, if a restore has forgotten it. Otherwise it could be neither counted nor revoked.

@@ -3,6 +3,8 @@ package state
 import (
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -34,6 +36,13 @@ func (s *State) ForgottenHost(who *api.Node) *api.Node {
 // mayBeForged reports whether a certificate is under the fleet's former keys, whose thief can make any.
 func (s *State) mayBeForged(who *api.Node) bool {
 	return who.Generation < s.data.MemberList.Keys.GetGeneration()
+}
+
+// ForgottenNumbers returns those that ForgottenHost would accept for a new name.
+func (s *State) ForgottenNumbers() *roaring.Bitmap {
+	spent := roaring.New()
+	spent.AddRange(1, uint64(s.data.SpentHostNumbers)+1)
+	return s.offRecord(spent)
 }
 
 // predatesLossOf reports whether a record is from before the restore that forgot a key, and so older than that key.

@@ -92,6 +92,7 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 		"Restore":    "it needs a lost majority, and the script restore reads its record",
 		"Overrule":   "it needs a lost majority, and the script founded-by-mistake-and-rebooted reads its record",
 		"Keep":       "it follows a restore, and the script restore-keeps reads its record",
+		"Introduce":  "it follows a restore, and the script restore-recovers-a-host reads its record",
 		"Record":     "it is how a restore and an overrule are recorded",
 		"SignIn":     "it changes nothing, and is in the leader's log",
 		"Renew":      "it can change only the caller's own address",

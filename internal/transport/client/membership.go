@@ -151,20 +151,12 @@ func keepRenewed(ctx context.Context, id *identity.Identity, every time.Duration
 	}
 }
 
-// lastRestore returns a number that rises whenever the member list shows that the controllers have lost records.
-func lastRestore(id *identity.Identity) (last uint64) {
-	for _, lost := range id.MemberList().GetForgottenSerials() {
-		last = max(last, lost.Last)
-	}
-	return last
-}
-
 // renewAfterRestores shows a host's certificate to the controllers after each restore, since they may have forgotten the host. A process
 // cannot know whether an earlier one got that far, so in a fleet that has been restored each does so once.
 func renewAfterRestores(ctx context.Context, id *identity.Identity) {
 	var shownAfter uint64
 	for retry := firstRenewalPause; ctx.Err() == nil; {
-		changed, restore := id.MemberListChanged(), lastRestore(id)
+		changed, restore := id.MemberListChanged(), fleet.LastRestore(id.MemberList())
 		if restore == shownAfter {
 			wait.For(ctx, changed)
 			continue

@@ -45,6 +45,11 @@ func newConn(conn *tls.Conn) *Conn { return &Conn{Conn: conn, socket: socketOf(c
 // Peer returns the node at the other end, as its certificate describes it.
 func (c *Conn) Peer() *api.Node { return c.socket.peer }
 
+// PeerCertificate returns that certificate, in DER.
+func (c *Conn) PeerCertificate() []byte {
+	return c.Conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Raw
+}
+
 // Close never blocks. It skips TLS's close_notify alert, which could wait on a frozen peer. The length in each frame
 // reveals truncation without it.
 func (c *Conn) Close() error { return c.socket.Close() }
