@@ -30,6 +30,7 @@ func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
 	if err := s.checkPlacement(svc, placement, last, stages); err != nil {
 		return err
 	}
+	s.renumberSinceLoss(svc, last)
 	inRollout := slices.IndexFunc(stages, func(stage *stageInGoal) bool { return stage.wave != nil })
 	sameStable := slices.EqualFunc(stages, svc.stableReleases(), func(stage *stageInGoal, r *api.Release) bool { return stage.stable.GetId() == r.GetId() })
 	if r := svc.Running(); r != nil && inRollout >= 0 && stages[inRollout].wave.Release.Rollout == r.Id && sameStable && svc.Loss.Placement == nil {

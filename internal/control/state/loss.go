@@ -178,6 +178,7 @@ func (s *State) keepRecord(svc *Service, cmd *api.Command, last *api.Goal) error
 	}
 	err := cmp.Or(svc.checkNotWithdrawn(last, releases...), svc.checkNothingMoves(last, next...), svc.checkSomebodyHas(last, next...))
 	if err == nil {
+		s.renumberSinceLoss(svc, last)
 		s.endAsInGoal(svc, cmd, last)
 	}
 	return err
@@ -251,6 +252,7 @@ func (s *State) keepBuild(svc *Service, cmd *api.Command, prefix string, last *a
 			return err
 		}
 	}
+	s.renumberSinceLoss(svc, last)
 	svc.nameCommitOf(release)
 	svc.skipLostSequences(cmd.LastGoal)
 	svc.withSettings(release, changes).Rollout = s.newRolloutID(build.Id)

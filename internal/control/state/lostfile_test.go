@@ -5,6 +5,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func TestKeepAdoptsAFileWhoseSecretsAreNewerThanTheBackup(t *testing.T) {
@@ -24,4 +25,51 @@ func TestKeepAdoptsAFileWhoseSecretsAreNewerThanTheBackup(t *testing.T) {
 	l.Must(setSecret("main", "set again"))
 	shipped(l, "v3")
 	wantRunning(l, "v3/set again")
+}
+
+func TestAFileThatIsAppliedBeforeKeepIsNewerThanAllThatHostsHave(t *testing.T) {
+	for _, build := range []string{"", BuildID("v1")} {
+		l := New(t, 3, nil)
+		shipped(l, "v1")
+		last := restoredAfter(l, func() {
+			for _, value := range []string{"a", "b", "c"} {
+				changed(l, mode(value))
+			}
+		})
+		applyRun(l, false, mode("last"))
+		l.Must(keepOf(last, &api.KeepRequest{Build: build}))
+		thawIfFrozen(l)
+		shipped(l, "v2")
+		if r := l.Svc().Stable(); r.Run.Env["MODE"] != "last" || r.SettingsRevision <= last.Stable.SettingsRevision {
+			t.Errorf("after revision %d hosts get %v", last.Stable.SettingsRevision, r)
+		}
+	}
+}
+
+func TestASecretThatIsSetBeforeKeepIsNewerThanAllThatHostsHave(t *testing.T) {
+	for _, inBackup := range []bool{true, false} {
+		l := New(t, 3, nil)
+		shipped(l, "v1")
+		use := func() {
+			l.Must(setSecret("main", "first"))
+			changed(l, func(run *api.Run) { run.Secrets = map[string]*api.SecretRef{"PASSWORD": {Name: "main"}} })
+		}
+		if inBackup {
+			use()
+		}
+		last := restoredAfter(l, func() {
+			if !inBackup {
+				use()
+			}
+			rotated(l, "second")
+			rotated(l, "leaked")
+		})
+		l.Must(setSecret("main", "new"))
+		kept(l, last)
+		shipped(l, "v2")
+		wantRunning(l, "v2/new")
+		if now := l.Svc().Stable().Run; !fleet.HasOlderSecret(last.Stable.Run, now) || l.Svc().PendingSettings() != nil {
+			t.Errorf("after %v hosts get %v, and %v waits", last.Stable.Run, now, l.Svc().PendingSettings())
+		}
+	}
 }

@@ -49,7 +49,7 @@ func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
 			return reject(Invalid, "%v", err)
 		}
 		svc.pinLostSecrets(spec.Run, secrets)
-		if !proto.Equal(spec, svc.Spec) || versionIn(svc.Stable().GetRun(), secret.Name) != nil {
+		if !proto.Equal(spec, svc.Spec) || versionIn(svc.Stable().GetRun(), secret.Name) != nil || svc.Loss != nil {
 			svc.Spec, svc.SettingsRevision = spec, svc.SettingsRevision+1
 		}
 		// It is queued even if the newest settings do not use the secret, since a rollback may bring back some that do.

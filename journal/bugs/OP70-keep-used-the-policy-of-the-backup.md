@@ -1,6 +1,6 @@
-# `keep` took a rollout over under the backup's policy
+# OP70. `keep` took a rollout over under the backup's policy
 
-**Found by** a tester (a model), in "operations-3", as a lead.
+**Found by** a tester (a model), in "operations-3", as a lead, and shown in "operations-4".
 
 **How it showed.** A rollout in its last wave, with a bake of five minutes, ended as a success just after `keep`. The backup's file had no bake.
 
