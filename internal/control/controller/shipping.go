@@ -40,15 +40,20 @@ func (t *term) checkStored(ctx context.Context, cmd *api.Command) error {
 // checkCopiesInReach refuses to retire a store on the last word of the others. After an election they get a moment to connect.
 func (t *term) checkCopiesInReach(ctx context.Context, cmd *api.Command) error {
 	var only *api.Build
+	var forgotten string
 	name := cmd.GetChangeNode().Name
 	err := t.awaitDurable(ctx, func() bool {
 		n := t.state.Node(name)
 		if _, answered := t.state.Answered(cmd); answered || n.GetRole() != api.Role_ROLE_STORE || t.state.Revoked(n.PublicKey) {
 			return true
 		}
-		only = t.leader.OnlyCopyInReach(name, t.state.Services())
-		return only == nil
+		only, forgotten = t.leader.OnlyCopyInReach(name, t.state.Services()), t.leader.MayAloneHave(name)
+		return only == nil && forgotten == ""
 	})
+	if errors.Is(err, errNotDurable) && forgotten != "" {
+		return &state.Rejection{Kind: state.Conflict, Message: fmt.Sprintf("%s may have the only builds of %s, which a restore has forgotten: "+
+			"start it and apply that service's file or, if its disk is gone, first run `fleetwave hosts revoke %[1]s`", name, forgotten)}
+	}
 	if errors.Is(err, errNotDurable) && only != nil {
 		return &state.Rejection{Kind: state.Conflict, Message: fmt.Sprintf(
 			"%s may have the only copy of build %s of %s, since no other store in reach has it: bring one back or, if a restore has forgotten that service, apply its file",

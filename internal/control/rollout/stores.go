@@ -200,6 +200,21 @@ func (s *stores) OnlyCopyInReach(store string, services []*state.Service) *api.B
 	return nil
 }
 
+// MayAloneHave returns a forgotten service of which a store that is out of reach may have the only builds, or is empty. Relays have its goal,
+// and no store in reach keeps any.
+func (t *term) MayAloneHave(store string) string {
+	if t.stores.inventories[store] != nil {
+		return ""
+	}
+	lost := t.LostServices()
+	for _, builds := range t.stores.forgotten {
+		for _, b := range builds {
+			lost = slices.DeleteFunc(lost, func(service string) bool { return service == b.Service })
+		}
+	}
+	return append(lost, "")[0]
+}
+
 // missing reports whether some stores are connected, and none of them holds the build.
 func (s *stores) missing(build string) bool { return s.AnyStoreConnected() && !s.InSomeStore(build) }
 

@@ -187,3 +187,17 @@ func TestABuildIsNotShownAsReadyOnTheLastWordOfAStoreThatIsGone(t *testing.T) {
 		t.Error("it is not ready once the store is back")
 	}
 }
+
+func TestAStoppedStoreMayAloneHaveTheBuildsOfAForgottenService(t *testing.T) {
+	r := newRig(t, 3, nil)
+	if err := r.leader.Summary("relay", &api.Summary{Aggregates: []*api.Aggregate{{Service: "web", GoalEpoch: 9}}}); err != nil {
+		t.Fatal(err)
+	}
+	if r.leader.StoreLost("store-a"); r.leader.MayAloneHave("store-a") != "web" {
+		t.Error("it may go, although no other store has any")
+	}
+	r.leader.Inventory("store-b", &api.Inventory{Forgotten: []*api.Build{{Id: "lost", Service: "web"}}})
+	if r.leader.MayAloneHave("store-a") != "" {
+		t.Error("it may not go, although another store has them")
+	}
+}

@@ -21,3 +21,15 @@ func TestBugN1AnEndingIsLateIfTheStoresAreLostJustAfterVouching(t *testing.T) {
 		t.Errorf("the ending was shown after %v, and the deadline is %v", took, deadline)
 	}
 }
+
+// The leader has confirmed the rollout, and is lost with the stores before it could note in the log that the acceptance is durable.
+func TestBugN1NoEndingIsShownIfTheStoresAreLostJustAfterTheAcceptance(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{BakeMs: 20_000, DeadlineMs: 60_000})
+	r.runFor(time.Second)
+	v1 := r.ship("v1")
+	r.elect()
+	r.loseTheStores()
+	if r.runFor(time.Hour); !r.leader.Inevitable(v1) && !r.leader.MayShow(r.Svc()) {
+		t.Error("no ending is shown after an hour")
+	}
+}
