@@ -24,3 +24,20 @@ An admin who creates a token on empty controllers still founds a fleet. A forgot
 **Cost.** A restore without a majority takes 1.5 to 5.5 s longer, and may need the flag. After one, all hosts renew, 200 a second.
 
 **Test.** `TestARestoreRevivesNoToken`, `TestARestoreIsRefusedWhileTheOthersMayBeRunningTheFleet`, `empty-controllers-confirm-nothing.txtar` and `restore-recovers-a-host.txtar`.
+## A last try
+
+**The forgotten host is fixed.** A relay can report one after all, since it has the host's certificate: see [CO101](CO101-a-forgotten-host-never-came-back.md#agents-that-do-not-renew). Only a copy that connects to no relay stays off the record, and it gets no goal.
+
+**Built and dropped: no confirmation without a store.** A restore fences the stores. So if nothing were durable until a store had marked it, the old majority could confirm nothing afterwards. That was one line, and the test of two fleets then passed.
+But with the stores down, whole and connected controllers could then confirm no rollback, and five fault tests failed. That takes one outage, and this bug takes an outage and an operator who restores a living fleet.
+
+**Why nothing in between exists.** Take three histories, in which A is a majority and B is one controller with the stores.
+
+1. A has burnt, and B is restored. B must confirm orders, or no fleet survives a fire.
+2. B and the stores have burnt. A must confirm orders and end rollouts, by P1.
+3. A and B are cut apart, and B is restored.
+
+No message crosses in any of them, so B cannot tell 3 from 1, nor A 3 from 2. Both therefore confirm in 3. A lease only moves the conflict to the moment when it runs out.
+
+**The wait for `keep`.** A rollout that is running on a restored log gets no ending until `keep`, even past its deadline, unless every relay shows that no goal was lost. In one history it succeeded and that was shown, and in the other it never did. Only hosts and relays know, and they may be silent.
+`knownbugs/run M23` shows both.
