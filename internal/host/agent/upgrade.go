@@ -36,6 +36,8 @@ const (
 	firstHandoverPause, maxHandoverPause = 4 * time.Second, time.Hour
 	// rewriteEvery is how often a record that could not be written is tried again.
 	rewriteEvery = 2 * time.Second
+	// writePatience is how long a change to the launcher's folder may take before the disk is taken to hang.
+	writePatience = 3 * time.Second
 )
 
 // An upgrader is the Supervisor of fleet.AgentService, whose program is the agent itself. So the decisions about verifying,
@@ -63,6 +65,8 @@ type upgrader struct {
 	goal   *api.Goal
 	// unwritten is set while the disk has an older record.
 	unwritten bool
+	// overdue is not nil while a change to the folder that has outlasted writePatience may still be under way. It then gets the result.
+	overdue chan error
 	// The agent that was last tried is not tried again before pauseEnds, because of pausedBy.
 	pauseEnds time.Duration
 	pausedBy  string
@@ -396,6 +400,7 @@ func (u *upgrader) stop(p *agentProgram) {
 
 func (u *upgrader) handOver(h launcher.Handover) error {
 	u.log.Info("handing over to another agent", "version", h.To.Version)
+	h.Stuck = u.diskHangs()
 	return u.launcher.HandOver(h)
 }
 
@@ -440,7 +445,7 @@ func (u *upgrader) writeOrWarn(record launcher.Record) {
 	if record.OnTrial != nil {
 		needed = append(needed, *record.OnTrial)
 	}
-	u.folder.Keep(needed)
+	_ = u.changeFolder(func() error { u.folder.Keep(needed); return nil }) // The next write tries again.
 }
 
 // write saves the record if it has changed, and removes the binaries that are no longer needed.
@@ -448,18 +453,49 @@ func (u *upgrader) write(record launcher.Record) error {
 	if len(record.Confirmed) == 0 {
 		record.Confirmed = nil
 	}
-	if !reflect.DeepEqual(record, u.folder.Read()) {
-		if err := u.folder.Write(record); err != nil {
-			return err
-		}
-	}
-	u.record, u.unwritten = record, false
 	needed := slices.Clone(record.Confirmed)
 	for _, p := range u.programs {
 		needed = append(needed, p.binary)
 	}
-	u.folder.Keep(needed)
+	err := u.changeFolder(func() error {
+		if reflect.DeepEqual(record, u.folder.Read()) {
+			return nil
+		}
+		return u.folder.Write(record)
+	})
+	if err != nil {
+		return err
+	}
+	u.record, u.unwritten = record, false
+	_ = u.changeFolder(func() error { u.folder.Keep(needed); return nil }) // The next write tries again.
 	return nil
+}
+
+var errDiskHangs = errors.New("the disk does not answer")
+
+// changeFolder makes one change at a time. It gives up on a disk that hangs, so that this agent can still make way for an earlier one.
+func (u *upgrader) changeFolder(change func() error) error {
+	if !u.launcher.PassesStuck {
+		return change()
+	} else if u.diskHangs() {
+		return errDiskHangs
+	}
+	done := make(chan error, 1)
+	go func() { done <- change() }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(writePatience):
+		u.overdue = done
+		return errDiskHangs
+	}
+}
+
+func (u *upgrader) diskHangs() bool {
+	if wait.Ready(u.overdue) {
+		u.overdue = nil
+	}
+	return u.overdue != nil
 }
 
 // upgraderMemory is a Memory that tells the upgrader of each goal of its service.

@@ -180,7 +180,7 @@ func (l *launcher) start(c *child) error {
 	}
 	defer out.Close()
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "NOTIFY_SOCKET=") })
-	launch := Launch{Agent: c.To, OnTrial: c.ProveWithin != 0, Installed: l.Version, Failures: l.failures}
+	launch := Launch{Agent: c.To, OnTrial: c.ProveWithin != 0, Installed: l.Version, Failures: l.failures, PassesStuck: true}
 	attr := &syscall.ProcAttr{
 		Env: slices.Concat(env, l.Env, []string{envOf(launchEnv, launch)}), Files: []uintptr{0, 1, 2, pipeFD: out.Fd()},
 		Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
@@ -261,6 +261,9 @@ func (c *child) end() string {
 		return ""
 	}
 	_ = syscall.Kill(c.pid, syscall.SIGKILL)
+	if c.next != nil && c.next.Stuck {
+		return "" // It is collected with the supervisors, once the disk is back.
+	}
 	var status syscall.WaitStatus
 	for _, err := syscall.Wait4(c.pid, &status, 0, nil); err == syscall.EINTR; {
 		_, err = syscall.Wait4(c.pid, &status, 0, nil)

@@ -54,6 +54,8 @@ type Handover struct {
 	PermitEnds time.Duration `json:"permit_ends,omitempty"`
 	// ProveWithin is set for an agent on trial: how long it has to say that it has been given a permit of its own.
 	ProveWithin time.Duration `json:"prove_within,omitempty"`
+	// Stuck means that the agent that asks has a thread in a disk that hangs, and so cannot exit. It lets go of its ports and locks instead.
+	Stuck bool `json:"stuck,omitempty"`
 }
 
 // A Failure is why an agent is not running.
@@ -76,6 +78,8 @@ type Launch struct {
 	OnTrial   bool      `json:"on_trial,omitempty"`
 	Installed string    `json:"installed"`
 	Failures  []Failure `json:"failures,omitempty"`
+	// PassesStuck means that the launcher knows of Handover.Stuck. An earlier one would wait for the exit, with no agent running.
+	PassesStuck bool `json:"passes_stuck,omitempty"`
 }
 
 // A message goes from an agent to its launcher. Every message shows that the agent is making progress.
