@@ -33,8 +33,9 @@ def scenario():
                     wrong.append(('served', version, served()))
                 with contextlib.suppress(NotStaged):
                     for r in history(name):
-                        if 'ending' in r and endings.setdefault(r['id'], r['ending']) != r['ending']:
-                            wrong.append(('ending', endings[r['id']], r['ending']))
+                        ending = {field: value for field, value in r.get('ending', {}).items() if value != []}  # 0.3.0 lacks some lists.
+                        if ending and endings.setdefault(r['id'], ending) != ending:
+                            wrong.append(('ending', endings[r['id']], ending))
 
     threads = [threading.Thread(target=client, args=(a,), daemon=True) for a in ADDRESSES] + [threading.Thread(target=operate, daemon=True)]
     for t in threads:
