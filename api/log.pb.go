@@ -3856,7 +3856,9 @@ type ForgeRecord struct {
 	// The commits that were on their way when the service was deleted, until the forge has been told.
 	Abandoned []string `protobuf:"bytes,6100,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// While the service is deleted: the token with which to tell it.
-	Token         *Secret `protobuf:"bytes,6101,opt,name=token,proto3" json:"token,omitempty"`
+	Token *Secret `protobuf:"bytes,6101,opt,name=token,proto3" json:"token,omitempty"`
+	// If the service lives on without a source: the one that it had.
+	FormerSource  *Source `protobuf:"bytes,6102,opt,name=former_source,json=formerSource,proto3" json:"former_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3929,6 +3931,13 @@ func (x *ForgeRecord) GetAbandoned() []string {
 func (x *ForgeRecord) GetToken() *Secret {
 	if x != nil {
 		return x.Token
+	}
+	return nil
+}
+
+func (x *ForgeRecord) GetFormerSource() *Source {
+	if x != nil {
+		return x.FormerSource
 	}
 	return nil
 }
@@ -5893,7 +5902,7 @@ const file_log_proto_rawDesc = "" +
 	"\tplacement\x18\xa8- \x01(\v2\x15.fleetwave.v1.ServiceR\tplacement\"Y\n" +
 	"\vAgedRelease\x12/\n" +
 	"\arelease\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x19\n" +
-	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"\xe7\x01\n" +
+	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"\xa3\x02\n" +
 	"\vForgeRecord\x12\x1f\n" +
 	"\vsince_index\x18\x01 \x01(\x04R\n" +
 	"sinceIndex\x12\x1b\n" +
@@ -5901,7 +5910,8 @@ const file_log_proto_rawDesc = "" +
 	"\tproposals\x18\x03 \x03(\v2\x16.fleetwave.v1.ProposalR\tproposals\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12\x1d\n" +
 	"\tabandoned\x18\xd4/ \x03(\tR\tabandoned\x12+\n" +
-	"\x05token\x18\xd5/ \x01(\v2\x14.fleetwave.v1.SecretR\x05token\"\x9e\x02\n" +
+	"\x05token\x18\xd5/ \x01(\v2\x14.fleetwave.v1.SecretR\x05token\x12:\n" +
+	"\rformer_source\x18\xd6/ \x01(\v2\x14.fleetwave.v1.SourceR\fformerSource\"\x9e\x02\n" +
 	"\vForgeReport\x12\x1f\n" +
 	"\vsince_index\x18\x01 \x01(\x04R\n" +
 	"sinceIndex\x12F\n" +
@@ -6132,8 +6142,9 @@ var file_log_proto_goTypes = []any{
 	(*CanaryRun)(nil),               // 90: fleetwave.v1.CanaryRun
 	(*Incident)(nil),                // 91: fleetwave.v1.Incident
 	(*Proposal)(nil),                // 92: fleetwave.v1.Proposal
-	(*ApplyServiceResponse)(nil),    // 93: fleetwave.v1.ApplyServiceResponse
-	(CanaryRun_Result)(0),           // 94: fleetwave.v1.CanaryRun.Result
+	(*Source)(nil),                  // 93: fleetwave.v1.Source
+	(*ApplyServiceResponse)(nil),    // 94: fleetwave.v1.ApplyServiceResponse
+	(CanaryRun_Result)(0),           // 95: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
 	49,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -6261,32 +6272,33 @@ var file_log_proto_depIdxs = []int32{
 	86,  // 122: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
 	92,  // 123: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
 	63,  // 124: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	48,  // 125: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	92,  // 126: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	86,  // 127: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	29,  // 128: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	86,  // 129: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	28,  // 130: fleetwave.v1.StageRecord.ahead:type_name -> fleetwave.v1.HostsAhead
-	86,  // 131: fleetwave.v1.HostsAhead.release:type_name -> fleetwave.v1.Release
-	86,  // 132: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	49,  // 133: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	90,  // 134: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	91,  // 135: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	89,  // 136: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	89,  // 137: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	81,  // 138: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	49,  // 139: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	93,  // 140: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	51,  // 141: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	89,  // 142: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	94,  // 143: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	90,  // 144: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	86,  // 145: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	146, // [146:146] is the sub-list for method output_type
-	146, // [146:146] is the sub-list for method input_type
-	146, // [146:146] is the sub-list for extension type_name
-	146, // [146:146] is the sub-list for extension extendee
-	0,   // [0:146] is the sub-list for field type_name
+	93,  // 125: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	48,  // 126: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	92,  // 127: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	86,  // 128: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	29,  // 129: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	86,  // 130: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	28,  // 131: fleetwave.v1.StageRecord.ahead:type_name -> fleetwave.v1.HostsAhead
+	86,  // 132: fleetwave.v1.HostsAhead.release:type_name -> fleetwave.v1.Release
+	86,  // 133: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	49,  // 134: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	90,  // 135: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	91,  // 136: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	89,  // 137: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	89,  // 138: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	81,  // 139: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	49,  // 140: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	94,  // 141: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	51,  // 142: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	89,  // 143: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	95,  // 144: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	90,  // 145: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	86,  // 146: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	147, // [147:147] is the sub-list for method output_type
+	147, // [147:147] is the sub-list for method input_type
+	147, // [147:147] is the sub-list for extension type_name
+	147, // [147:147] is the sub-list for extension extendee
+	0,   // [0:147] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

@@ -8,6 +8,8 @@
 
 **Fix.** Any refusal by the rules makes it obsolete, so it is closed. A builder's does not, since that may pass with the next commit.
 
+The pull request is thus closed at the rollback already, so the tester's script now accepts that in place of auto-merge being turned off.
+
 **Cost.** If the reason passes, `rebuild` must propose it again.
 
 **Test.** `state.TestAProposalIsObsoleteOnceItsReasonHasGone`

@@ -76,11 +76,11 @@ func (t *term) updateForgeWorker(svc *state.Service, budgets map[forgeAccount]*f
 	if err != nil {
 		return nil // The fleet's keys are being rotated, and this controller is about to get the new ones.
 	}
-	account := forgeAccount{svc.Spec.Source.Forge.Url, string(token)}
+	account := forgeAccount{svc.ForgeSource().Forge.Url, string(token)}
 	budgets[account] = cmp.Or(budgets[account], &forge.Budget{})
 	w := &forgeWorker{term: t, svc: svc, tokenID: secret.Id, stopped: make(chan struct{})}
 	w.reporter, err = forge.NewReporter(w, forge.Config{
-		Source: svc.Spec.Source, SinceIndex: svc.ForgeToTell().SinceIndex, Token: account.token, Budget: budgets[account], Transport: http.DefaultTransport,
+		Source: svc.ForgeSource(), SinceIndex: svc.ForgeToTell().SinceIndex, Token: account.token, Budget: budgets[account], Transport: http.DefaultTransport,
 	})
 	if err != nil {
 		t.Log.Error("cannot use the forge", "service", svc.Name(), "err", err)
@@ -98,7 +98,7 @@ func (t *term) updateForgeWorker(svc *state.Service, budgets map[forgeAccount]*f
 
 // current reports whether the service still has the forge and the token that the worker began with. The caller holds the lock.
 func (w *forgeWorker) current() bool {
-	return w.svc.ForgeToTell().GetSinceIndex() == w.reporter.SinceIndex && proto.Equal(w.svc.Spec.Source, w.reporter.Source) &&
+	return w.svc.ForgeToTell().GetSinceIndex() == w.reporter.SinceIndex && proto.Equal(w.svc.ForgeSource(), w.reporter.Source) &&
 		w.state.ForgeToken(w.svc.Spec).GetId() == w.tokenID
 }
 
@@ -111,7 +111,9 @@ func (w *forgeWorker) Look(ctx context.Context, look func(*api.ServiceRecord, fu
 			return false
 		}
 		now, record := w.machine.now(), fleet.ShallowCopy(w.svc.ServiceRecord)
-		record.Forge = w.svc.ForgeToTell()
+		if record.Forge = w.svc.ForgeToTell(); w.svc.HasLeftForge() {
+			record.Deleted, record.Commits = true, nil
+		}
 		look(record, func(c *api.Commit) *api.GetCommitResponse { return w.leader.Stage(now, w.svc, c) })
 		return true
 	})

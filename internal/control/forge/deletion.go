@@ -33,6 +33,9 @@ func (r *Reporter) lookAtDeletion(svc *api.ServiceRecord) {
 			since: time.Now(), untold: map[string]*retry{},
 			status: status{state: cancelled, name: statusName(svc.Spec.Name), description: "Dropped: the service has been deleted"},
 		}
+		if svc.Forge.GetFormerSource() != nil {
+			r.deletion.status.description = "Dropped: the service no longer follows this repository"
+		}
 		for _, id := range svc.Forge.GetAbandoned() {
 			r.deletion.untold[id] = &retry{}
 		}

@@ -12,17 +12,27 @@ import (
 
 // This file keeps the little that must outlast a leader about a service's forge. Package forge does the rest.
 
-// ForgeToTell returns the record of the forge that is kept informed of the service, or of its deletion, or nil.
+// ForgeToTell returns the record of the forge that is kept informed of the service, or of its leaving, or nil.
 func (svc *Service) ForgeToTell() *api.ForgeRecord {
-	if svc.Deleted && svc.Spec.Source.GetForge() != nil {
+	if svc.HasLeftForge() && svc.ForgeSource().GetForge() != nil {
 		return svc.ForgeLeft
 	}
 	return svc.Forge
 }
 
+// ForgeSource returns the source that names that forge.
+func (svc *Service) ForgeSource() *api.Source {
+	return cmp.Or(svc.Spec.Source, svc.ForgeLeft.GetFormerSource())
+}
+
+// HasLeftForge reports whether the service has been deleted, or has lost its source and has yet to say so there.
+func (svc *Service) HasLeftForge() bool {
+	return svc.Deleted || svc.Spec.Source == nil && svc.ForgeLeft.GetFormerSource() != nil
+}
+
 // ForgeToken returns the secret with which a service calls its forge, or nil.
 func (s *State) ForgeToken(spec *api.Service) *api.Secret {
-	if svc := s.services[spec.Name]; svc != nil && svc.Deleted {
+	if svc := s.services[spec.Name]; svc != nil && svc.HasLeftForge() {
 		return svc.ForgeLeft.GetToken()
 	}
 	return fleet.NewestSecret(s.data.Secrets, spec.Name, spec.Source.GetForge().GetTokenSecret())
@@ -92,10 +102,13 @@ func (svc *Service) checkLeavesNoPullRequest(spec *api.Service) error {
 // applyForge takes the forge of a file that is being applied, before that replaces the service's own. It forgets what was known of
 // any other project.
 func (s *State) applyForge(svc *Service, spec *api.Service) {
-	old, next := svc.Spec.Source.GetForge(), spec.Source.GetForge()
+	if spec.Source == nil && svc.ForgeLeft.GetFormerSource() != nil {
+		return // It is still being told.
+	}
+	old, next := svc.ForgeSource().GetForge(), spec.Source.GetForge()
 	svc.Forge, svc.ForgeLeft = svc.ForgeToTell(), nil
 	if svc.Forge != nil && sameProject(old, next) {
-		svc.Forge.Token = nil
+		svc.Forge.Token, svc.Forge.FormerSource = nil, nil
 		for _, p := range svc.Forge.Proposals {
 			if Unfinished(p) && old.GetAutoMerge() != "" && next.GetAutoMerge() == "" {
 				p.State = api.Proposal_STATE_PUSHED // Its pull request has yet to be set up as the file says.
@@ -124,10 +137,23 @@ func (s *State) takeForgeReport(svc *Service, report *api.ForgeReport) {
 		}
 	}
 	s.followPullRequest(svc, report.GetProposal())
-	if report.GetWoundUp() && svc.Deleted {
+	if report.GetWoundUp() && svc.HasLeftForge() {
 		svc.ForgeLeft = nil
 	} else if report.GetWoundUp() {
 		svc.Forge.Abandoned = nil
+	}
+}
+
+// leaveForgeWithSource comes before a file without a source drops the service's commits.
+func (s *State) leaveForgeWithSource(svc *Service) {
+	if svc.Forge == nil {
+		return
+	}
+	if s.leaveForge(svc); svc.ForgeLeft != nil {
+		svc.ForgeLeft.FormerSource, svc.ForgeLeft.FirstSeq = svc.Spec.Source, svc.ShippedSeq
+	}
+	for _, c := range svc.Commits {
+		c.ForgeChecksum = 0
 	}
 }
 

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -203,5 +204,23 @@ func TestAForgeIsNotLeftWithAnOpenProposalWhileItAnswers(t *testing.T) {
 		if err := applyChanged(l, leave); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestAForgeIsToldOfTheCommitsThatARemovedSourceDrops(t *testing.T) {
+	l := New(t, 3, nil)
+	l.Must(setSecret("forge", "forge-1"))
+	applyChanged(l, forgeAt("https://forge.example", "forge"))
+	l.Merge("waiting")
+	svc := l.Svc()
+	for range 2 {
+		applyChanged(l, func(spec *api.Service) { spec.Source = nil })
+		if !slices.Equal(svc.ForgeToTell().GetAbandoned(), []string{"waiting"}) || l.ForgeToken(svc.Spec) == nil || svc.ForgeSource().GetForge() == nil {
+			t.Fatalf("the forge's record is %v", svc.ForgeToTell())
+		}
+	}
+	l.Must(&api.Command{Kind: &api.Command_ForgeReport{ForgeReport: &api.ForgeReport{SinceIndex: svc.ForgeToTell().SinceIndex, WoundUp: true}}})
+	if svc.ForgeToTell() != nil || l.ForgeToken(svc.Spec) != nil {
+		t.Errorf("the forge's record is still %v", svc.ForgeToTell())
 	}
 }

@@ -58,8 +58,6 @@ func (s *State) whyNotRevert(svc *Service, e *judge.Entry) string {
 		}
 	}
 	switch proposal := svc.Proposal(e.Commit); {
-	case proposal.GetState() >= api.Proposal_STATE_DECLINED:
-		return fmt.Sprintf("%s was closed without being merged. `fleetwave rebuild %s` proposes it again", proposal.Url, fleet.Short(e.Id))
 	case svc.BuildsElsewhere():
 		return "only new builds of both sides can convict a commit, and your own CI makes the builds: revert it yourself if it is at fault"
 	case len(e.CulpritProvedBy) == 0:
@@ -72,6 +70,8 @@ func (s *State) whyNotRevert(svc *Service, e *judge.Entry) string {
 		return "it reverts another culprit, which undoing it would bring back"
 	case e.Seq > svc.ShippedSeq && e.Seq <= svc.Floor():
 		return "it may be the fix for a build that was rolled back, whose fault undoing it would bring back, or a live commit that was rewritten: merge a fix"
+	case proposal.GetState() >= api.Proposal_STATE_DECLINED:
+		return fmt.Sprintf("%s was closed without being merged. `fleetwave rebuild %s` proposes it again", proposal.Url, fleet.Short(e.Id))
 	case recent >= limit && e.Convicted || e.Revert.GetRefusal() == overTheLimit: // People have been told to deal with it, so time does not change this.
 		return overTheLimit
 	}

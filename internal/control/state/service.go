@@ -203,6 +203,9 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 		}
 		svc.setStages(spec.Stages)
 	}
+	if spec.Source == nil {
+		s.leaveForgeWithSource(svc)
+	}
 	if !proto.Equal(withoutForge(svc.Spec.Source), withoutForge(spec.Source)) {
 		s.sourceChanged(svc, spec.Source)
 	}
