@@ -3,6 +3,16 @@
 # Has `echo` treat backslashes as it does in this machine's sh.
 fleetwave_echo_like_sh() { [[ $(sh -c 'echo "\\n"') ]] || shopt -s xpg_echo; }
 
+# Does so for one command.
+fleetwave_once_like_sh() {
+	local status=0
+	shopt -q xpg_echo && { "$@"; return; }
+	fleetwave_echo_like_sh
+	"$@" || status=$?
+	shopt -u xpg_echo
+	return "$status"
+}
+
 # A function that the script exports takes its checks along.
 fleetwave_export() {
 	export -f $(compgen -A function fleetwave_)
@@ -30,6 +40,12 @@ fleetwave_unanswered() {
 fleetwave_answer() {
 	[[ $1 == 0 || ($2 != 0 && $4 != *[1-9]*) || $- != *e* ]] || fleetwave_unanswered "$3"
 	return "$2"
+}
+
+# Follows a command whose output a later part of its condition looks at. The argument is the line.
+fleetwave_fed() {
+	if fleetwave_failed; then fleetwave_unanswered "$1"; fi
+	return "$fleetwave_status"
 }
 
 # A writer runs in a subshell. The shell around it outlives a failure, to see whether the reader had finished.
@@ -153,12 +169,27 @@ fleetwave_ends_soon() {
 
 # Ends the script. A job that is still running is left alone only if a trap may kill it, or something unseen may have tried to.
 fleetwave_end() {
-	local job status=$?
+	local job status=$? left=false
 	for job in "${!fleetwave_jobs[@]}"; do
 		[[ $- == *e* && $fleetwave_kills_at_exit$fleetwave_kills_unseen == *true* ]] && builtin kill -0 "$job" 2>/dev/null &&
-			: >|"$fleetwave_marks.$job.left" && continue
+			: >|"$fleetwave_marks.$job.left" && left=true && continue
 		fleetwave_forget "$job"
 		[[ $- != *e* ]] || { fleetwave_ends_soon "$job" && fleetwave_wait "$job"; } || status=$?
 	done
+	if "$left" && [[ $status == 0 ]]; then
+		eval "set -- $(trap -p EXIT)"
+		[[ $# != 4 ]] || trap "$3"$'\n''fleetwave_after_trap' EXIT
+	fi
 	return "$status"
+}
+
+# A job that outlives the trap may be a server that was asked to stop, or tests that nothing waits for. Its own status tells whether all is well.
+fleetwave_after_trap() {
+	local job status
+	for job in "${!fleetwave_jobs[@]}"; do
+		[[ -s $fleetwave_marks.$job.job && ! -e $fleetwave_marks.killed ]] && command -p sleep 0.2 && builtin kill -0 "$job" 2>/dev/null || continue
+		status=0
+		{ fleetwave_kills=true fleetwave_ends_soon "$job" 2>/dev/null && builtin wait "$job"; } || status=$?
+		if [[ $status == 0 || $status == 137 || $status == 143 ]]; then fleetwave_forget "$job"; else command -p rm -f "$fleetwave_marks.$job.left"; fi
+	done
 }

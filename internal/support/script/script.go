@@ -54,7 +54,10 @@ func Args(text string, purpose Purpose) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("is not a bash script: line %w", err)
 	}
-	c := checker{text: text, functions: functionsOf(file), searches: map[*syntax.Stmt]bool{}, kills: kills.MatchString(strings.ReplaceAll(text, "kill -0", ""))}
+	c := checker{
+		text: text, functions: functionsOf(file), searches: map[*syntax.Stmt]bool{}, feeders: map[*syntax.Stmt]bool{},
+		kills: kills.MatchString(strings.ReplaceAll(text, "kill -0", "")),
+	}
 	c.asked = askedFunctions(file, c.functions)
 	c.list(file.Stmts, place{leave: "exit", last: purpose == Verify || len(file.Stmts) == 1})
 	if stmt := abandonsJob(file); stmt != nil && !c.kills {
@@ -71,8 +74,13 @@ func Args(text string, purpose Purpose) ([]string, error) {
 	if exportsFunctions.MatchString(text) {
 		prelude += "fleetwave_export; "
 	}
-	if echoesEscapes(file) {
+	echoes, elsewhere := escapesIn(file)
+	if elsewhere {
 		prelude += "fleetwave_echo_like_sh; "
+	} else {
+		for _, echo := range echoes {
+			c.insert(echo.Pos().Offset(), "fleetwave_once_like_sh ")
+		}
 	}
 	return []string{
 		"bash", "-c", outer, "bash",
@@ -136,7 +144,9 @@ type checker struct {
 	// asked has the names of the functions that an `if` or a `!` may call.
 	asked map[string]bool
 	// searches has the greps whose output a test looks at. To find nothing is then no failure.
-	searches       map[*syntax.Stmt]bool
+	searches map[*syntax.Stmt]bool
+	// feeders has the commands whose output a later part of their condition looks at. Like a pipeline's writers, they give no answer.
+	feeders        map[*syntax.Stmt]bool
 	hasJobs, kills bool
 	refusal        error
 }
@@ -236,6 +246,15 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 		c.insert(afterNegation(stmt), " { ")
 		defer c.insert(end(stmt), " || fleetwave_searched; }")
 	}
+	if c.feeders[stmt] {
+		c.insert(afterNegation(stmt), " { ")
+		defer c.insert(end(stmt), fmt.Sprintf("; fleetwave_fed %d; }", stmt.Pos().Line()))
+	}
+	if p.failsOnYes && (p.tested || p.asked) {
+		for _, feeder := range c.feedersIn(stmt) {
+			c.feeders[feeder] = true
+		}
+	}
 	if reader := p.answerIn(pipeline(stmt)); reader > 0 {
 		writers := "" // whose failure would pass the check
 		for i, member := range pipeline(stmt)[:reader] {
@@ -257,7 +276,7 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 	}
 	isPredicate := isTest(stmt) && !p.asserted && (p.tested || p.last && p.asked)
 	isAnswer := isPredicate && (p.asked || p.noted) || !isTest(stmt) && p.last && (p.asked || p.tested && !p.ignored && answers(stmt))
-	mustAnswer := isAnswer && slices.ContainsFunc(found, func(s substitution) bool { return !s.isProbe() })
+	mustAnswer := isAnswer && slices.ContainsFunc(found, func(s substitution) bool { return !s.isProbe(c.functions) })
 	if len(found) == 0 || isPredicate && !mustAnswer || len(found) == 1 && isAssignment(stmt) {
 		for _, s := range found {
 			inside := p.subshell()
@@ -270,11 +289,11 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 	number := start(stmt)
 	c.insert(afterNegation(stmt), fmt.Sprintf(` { fleetwave_expand %d "$_" && : "$_"; `, number))
 	for _, s := range found {
-		if mustAnswer && s.isProbe() {
+		if mustAnswer && s.isProbe(c.functions) {
 			continue
 		}
 		for _, member := range pipeline(s.steps()[len(s.steps())-1]) {
-			c.searches[member] = isTest(stmt) && isGrep(member)
+			c.searches[member] = isTest(stmt) && c.onlySearches(member)
 		}
 		before, after := beforeWriter, ""
 		countsUnread := !p.tested || p.asserted || mustAnswer

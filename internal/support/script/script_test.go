@@ -352,7 +352,7 @@ func TestATrapExcusesOnlyTheJobsThatItKills(t *testing.T) {
 		`"jobs -p | xargs kill"`:  "end",
 		`stop`:                    "end",
 	} {
-		text := "stop() { kill $server $tests; }; sleep 5 >&- & server=$!; trap " + trap + " EXIT\n" +
+		text := "fleetwave_patience=0; stop() { kill $server $tests; }; sleep 5 >&- & server=$!; trap " + trap + " EXIT\n" +
 			"{ while [ -e /proc/$PPID ]; do sleep 0.1; done; false; } & tests=$!\necho end"
 		if got := run(t, text, Build); got != want {
 			t.Errorf("with the trap %s it gave %q, want %q", trap, got, want)
@@ -412,6 +412,79 @@ func TestStricterChecksSpareSoundScripts(t *testing.T) {
 	} {
 		if got := run(t, text+"\necho end", Build); got != want {
 			t.Errorf("%q gave %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestACommandThatSavesItsOutputForACheckMustNotFail(t *testing.T) {
+	for text, want := range map[string]string{
+		"if crash >log && grep FAILED log; then exit 1; fi":                    fails,
+		`if true && crash >"$log" 2>&1 && grep FAILED <${log}; then die; fi`:   fails,
+		"if crash | tee log && grep FAILED log; then die; fi":                  fails,
+		"if crash >log && true && [ -s log ]; then die; fi":                    fails,
+		`if out=$(crash) && echo "$out" | grep FAILED; then die; fi`:           fails,
+		"crash >log && grep FAILED log && die || true":                         fails,
+		"if echo FAILED >log && grep -q FAILED log; then die; fi":              fails,
+		"if echo fine >log && grep FAILED log; then die; fi":                   "end",
+		"if crash && grep TODO log; then die; fi":                              "end",
+		"if crash >/dev/null && grep TODO /dev/null; then die; fi":             "end",
+		"if crash >>log && false >>log; then die; fi":                          "end",
+		"if crash >log && grep up log; then echo up; fi":                       "end",
+		"if grep TODO /dev/null >log && grep -v ok log; then die; fi":          "end",
+		`if tool=$(command -v no-such) && "$tool" -V | grep old; then die; fi`: "end",
+		`if v=$(crash 2>/dev/null) && [ "$v" = old ]; then die; fi`:            "end",
+		`if hits=$(echo a | grep b) && [ -n "$hits" ]; then die; fi`:           "end",
+		"set +e; if crash >log && grep FAILED log; then die; fi":               "end",
+		"for i in 1; do crash >log && grep -q up log && break || true; done":   "end",
+	} {
+		if got := run(t, "cd $TMPDIR; log=log; crash() { return 139; }; die() { exit 1; }\n"+text+"\necho end", Build); got != want {
+			t.Errorf("%q gave %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestAFunctionThatOnlySearchesMayFindNothing(t *testing.T) {
+	for body, want := range map[string]string{
+		"grep TODO /dev/null":              "end",
+		"grep TODO /dev/null | grep -v ok": "end",
+		"ls /nowhere":                      "end",
+		"grep TODO /nowhere":               fails,
+		"false | grep TODO":                fails,
+		"false; grep TODO /dev/null":       fails,
+		`grep TODO /dev/null $(false)`:     fails,
+	} {
+		if got := run(t, "todos() { "+body+`; }; if [ -n "$(todos)" ]; then exit 1; fi; echo end`, Build); got != want {
+			t.Errorf("%q gave %q, want %q", body, got, want)
+		}
+	}
+}
+
+func TestAJobThatOutlivesATrapIsJudgedByItsStatus(t *testing.T) {
+	for text, want := range map[string]string{
+		"job 0 & trap 'touch stop || kill $!' EXIT":            "end",
+		"job 0 & trap 'echo $?; touch stop || kill $!' 0 INT":  "end 0",
+		"job 0 & trap 'touch stop || kill $!' EXIT; exit 0":    "",
+		"job 1 & trap 'touch stop || kill $!' EXIT":            "end fails",
+		"job 0 & trap 'touch stop || kill $!' EXIT; false":     fails,
+		"job 0 & trap 'touch stop || kill $!; false; :' EXIT":  "end fails",
+		"job 0 & trap 'touch stop || kill $! # in order' EXIT": "end",
+	} {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			const job = `cd $TMPDIR; job() { until [ -e stop ] || [ ! -e /proc/$$ ]; do sleep 0.05; done; sleep 3; exit $1; }; `
+			if got := run(t, job+text+"\necho end", Build); got != want {
+				t.Errorf("%q gave %q, want %q", text, got, want)
+			}
+		})
+	}
+}
+
+func TestAnEscapeInOneEchoChangesNoOthersData(t *testing.T) {
+	bySh, _ := exec.Command("sh", "-c", `echo "a\tb"`).Output()
+	echoed := strings.Join(strings.Fields(string(bySh)), " ")
+	for _, line := range []string{`echo "a\tb"`, `>&1 x=1 echo 'a\tb' | cat`, `f() { echo "a\tb$(true)"; }; f`, `echo $(echo "a\tb")`} {
+		if got, want := run(t, line+`; echo "$(printf 'a\134nb')"`, Build), echoed+` a\nb`; got != want {
+			t.Errorf("%q gave %q, want %q", line, got, want)
 		}
 	}
 }

@@ -332,6 +332,83 @@ func (s substitution) steps() (steps []*syntax.Stmt) {
 	return steps
 }
 
+// feedersIn returns the commands in a chain of && that save their output, in a file or a variable, for a later one of that chain.
+// A search or a look-up is none, since it may well find nothing.
+func (f functions) feedersIn(chain *syntax.Stmt) (feeders []*syntax.Stmt) {
+	steps := substitution{stmts: []*syntax.Stmt{chain}}.steps()
+	for i, step := range steps[:len(steps)-1] {
+		commands := []*syntax.Stmt{step}
+		if found := substitutions(step); isAssignment(step) && len(found) > 0 {
+			commands = found[0].steps()
+		}
+		last := commands[len(commands)-1]
+		mayFindNothing := step.Negated || f.looksUp(last) || f.onlySearches(last) || slices.ContainsFunc(pipeline(last), func(member *syntax.Stmt) bool {
+			return isGrep(member) || answers(member)
+		})
+		isRead := func(name string) bool {
+			return slices.ContainsFunc(steps[i+1:], func(later *syntax.Stmt) bool { return reads(later, name) })
+		}
+		if !mayFindNothing && slices.ContainsFunc(savesIn(step), isRead) {
+			feeders = append(feeders, step)
+		}
+	}
+	return feeders
+}
+
+// spelling returns a word as it is written, without its quotes.
+func spelling(word syntax.Node) string {
+	var text strings.Builder
+	_ = syntax.NewPrinter().Print(&text, word)
+	return strings.NewReplacer(`"`, "", `'`, "", "{", "", "}", "").Replace(text.String())
+}
+
+// savesIn returns the spellings of the files and variables to which a statement gives a command's output.
+func savesIn(stmt *syntax.Stmt) (names []string) {
+	for _, member := range pipeline(stmt) {
+		for _, r := range member.Redirs {
+			if slices.Contains([]syntax.RedirOperator{syntax.RdrOut, syntax.AppOut, syntax.RdrAll, syntax.AppAll}, r.Op) && !strings.HasPrefix(r.Word.Lit(), "/dev/") {
+				names = append(names, spelling(r.Word))
+			}
+		}
+		if call, _ := member.Cmd.(*syntax.CallExpr); calls(member, "tee") && len(call.Args) > 1 {
+			names = append(names, spelling(call.Args[len(call.Args)-1]))
+		} else if isAssignment(member) && len(substitutions(member)) > 0 {
+			names = append(names, "$"+call.Assigns[0].Name.Value)
+		}
+	}
+	return names
+}
+
+// reads reports whether a statement has a word with some spelling, other than as the place for its own output.
+func reads(stmt *syntax.Stmt, name string) (found bool) {
+	syntax.Walk(stmt, func(node syntax.Node) bool {
+		word, ok := node.(*syntax.Word)
+		found = found || ok && spelling(word) == name
+		return true
+	})
+	return found && !slices.Contains(savesIn(stmt), name)
+}
+
+// onlyLine returns the statement that a call stands for, if it calls a function that has no other. Otherwise it returns the call.
+func (f functions) onlyLine(call *syntax.Stmt) *syntax.Stmt {
+	for name, bodies := range f {
+		if block, ok := bodies[0].Cmd.(*syntax.Block); ok && len(bodies) == 1 && len(block.Stmts) == 1 && calls(call, name) {
+			return block.Stmts[0]
+		}
+	}
+	return call
+}
+
+// onlySearches reports whether a statement is a grep, or calls a function that has nothing but greps.
+func (f functions) onlySearches(stmt *syntax.Stmt) bool {
+	return !slices.ContainsFunc(pipeline(f.onlyLine(stmt)), func(member *syntax.Stmt) bool {
+		return !isGrep(member) || member != stmt && len(substitutions(member)) > 0
+	})
+}
+
+// looksUp is isProbe, for a function of one line too.
+func (f functions) looksUp(stmt *syntax.Stmt) bool { return isProbe(stmt) || isProbe(f.onlyLine(stmt)) }
+
 // mayFail reports whether all of a substitution is followed by `|| true`.
 func (s substitution) mayFail() bool {
 	or := binary(s.stmts[0], syntax.OrStmt)
@@ -339,9 +416,9 @@ func (s substitution) mayFail() bool {
 }
 
 // isProbe reports whether a substitution asks for something that may well not be there.
-func (s substitution) isProbe() bool {
+func (s substitution) isProbe(f functions) bool {
 	steps := slices.DeleteFunc(s.steps(), func(step *syntax.Stmt) bool { return calls(step, "cd") })
-	return len(steps) == 1 && isProbe(steps[0])
+	return len(steps) == 1 && f.looksUp(steps[0])
 }
 
 var (
@@ -367,11 +444,12 @@ func listsJobs(stmt *syntax.Stmt) bool { return calls(pipeline(stmt)[0], "jobs")
 
 var escape = regexp.MustCompile(`\\[0abcefnrtv\\]`)
 
-// echoesEscapes reports whether a script may have been written for an `echo` that turns \n into a line break. Any escape may reach
-// one, unless bash or the command that is given it expands it.
-func echoesEscapes(file *syntax.File) (found bool) {
+// escapesIn looks for signs that a script was written for an `echo` that turns \n into a line break. It returns the first word of each
+// `echo` that has an escape of its own. One that stands elsewhere may reach any, unless bash or the command that is given it expands it.
+func escapesIn(file *syntax.File) (echoes []*syntax.Word, elsewhere bool) {
 	var look func(within syntax.Node, expanded bool)
 	look = func(within syntax.Node, expanded bool) {
+		found := false
 		syntax.Walk(within, func(node syntax.Node) bool {
 			switch part := node.(type) {
 			case *syntax.Stmt:
@@ -386,9 +464,14 @@ func echoesEscapes(file *syntax.File) (found bool) {
 			}
 			return true
 		})
+		if stmt, _ := within.(*syntax.Stmt); found && stmt != nil && calls(stmt, "echo") {
+			echoes = append(echoes, stmt.Cmd.(*syntax.CallExpr).Args[0])
+		} else if found {
+			elsewhere = true
+		}
 	}
 	look(file, false)
-	return found
+	return echoes, elsewhere
 }
 
 // abandonsJob returns a statement that starts a job in a subshell, and does not wait for it there, or nil.
