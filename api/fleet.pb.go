@@ -5034,9 +5034,11 @@ type Ending struct {
 	// For a stall: the traffic or a comparison went worse, and there was no control to tell the build from an outage.
 	WorseWithoutControl bool `protobuf:"varint,162,opt,name=worse_without_control,json=worseWithoutControl,proto3" json:"worse_without_control,omitempty"`
 	// A success also names the hosts that were out of the count by an order: those excluded, and those retired or relabelled meanwhile.
-	Excluded      []string `protobuf:"bytes,6100,rep,name=excluded,proto3" json:"excluded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Excluded []string `protobuf:"bytes,6100,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	// For a verdict: the hosts that failed had joined in the open wave, so nothing suggests a fault that outlasts a bake.
+	FailedWithinAWave bool `protobuf:"varint,6300,opt,name=failed_within_a_wave,json=failedWithinAWave,proto3" json:"failed_within_a_wave,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
@@ -5151,6 +5153,13 @@ func (x *Ending) GetExcluded() []string {
 		return x.Excluded
 	}
 	return nil
+}
+
+func (x *Ending) GetFailedWithinAWave() bool {
+	if x != nil {
+		return x.FailedWithinAWave
+	}
+	return false
 }
 
 // A time in which releases or commits that had passed before fail too, because something that they depend on is down.
@@ -5944,6 +5953,8 @@ type Commit struct {
 	MayHaveLiveChange bool `protobuf:"varint,762,opt,name=may_have_live_change,json=mayHaveLiveChange,proto3" json:"may_have_live_change,omitempty"`
 	// For a dropped commit: the seq of the newest commit at that time. The commits up to that one have it as an ancestor.
 	DroppedAfterSeq uint64 `protobuf:"varint,6100,opt,name=dropped_after_seq,json=droppedAfterSeq,proto3" json:"dropped_after_seq,omitempty"`
+	// For a dropped commit: the service has changed its source. No force push has removed it, so the new branch may well come to have it.
+	OfOtherSource bool `protobuf:"varint,6390,opt,name=of_other_source,json=ofOtherSource,proto3" json:"of_other_source,omitempty"`
 	// Until it ships: the build of this commit alone on the release that was stable, which has the position probe_base_seq and lacks the
 	// commits in probe.without. It never ships, and only shows where to look for a fault.
 	Probe        *BuildResult `protobuf:"bytes,6300,opt,name=probe,proto3" json:"probe,omitempty"`
@@ -6315,6 +6326,13 @@ func (x *Commit) GetDroppedAfterSeq() uint64 {
 		return x.DroppedAfterSeq
 	}
 	return 0
+}
+
+func (x *Commit) GetOfOtherSource() bool {
+	if x != nil {
+		return x.OfOtherSource
+	}
+	return false
 }
 
 func (x *Commit) GetProbe() *BuildResult {
@@ -7500,7 +7518,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfindings\x18\x05 \x03(\tR\bfindings\x12'\n" +
 	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\x12\x1f\n" +
 	"\vextra_hosts\x18\a \x01(\rR\n" +
-	"extraHosts\"\xf5\x03\n" +
+	"extraHosts\"\xa7\x04\n" +
 	"\x06Ending\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.fleetwave.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -7513,7 +7531,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\aignored\x18\xa0\x01 \x03(\tR\aignored\x12:\n" +
 	"\x19failed_only_under_traffic\x18\xa1\x01 \x01(\bR\x16failedOnlyUnderTraffic\x123\n" +
 	"\x15worse_without_control\x18\xa2\x01 \x01(\bR\x13worseWithoutControl\x12\x1b\n" +
-	"\bexcluded\x18\xd4/ \x03(\tR\bexcluded\"\xc7\x02\n" +
+	"\bexcluded\x18\xd4/ \x03(\tR\bexcluded\x120\n" +
+	"\x14failed_within_a_wave\x18\x9c1 \x01(\bR\x11failedWithinAWave\"\xc7\x02\n" +
 	"\bIncident\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fleetwave.v1.Incident.KindR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +
@@ -7590,7 +7609,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04pair\x18\v \x01(\bB\x02\x18\x01R\x04pair\x12'\n" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
-	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xcd\x0e\n" +
+	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xf6\x0e\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -7646,7 +7665,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"freed_from\x18\xf9\x05 \x03(\tR\tfreedFrom\x120\n" +
 	"\x14may_have_live_change\x18\xfa\x05 \x01(\bR\x11mayHaveLiveChange\x12+\n" +
-	"\x11dropped_after_seq\x18\xd4/ \x01(\x04R\x0fdroppedAfterSeq\x120\n" +
+	"\x11dropped_after_seq\x18\xd4/ \x01(\x04R\x0fdroppedAfterSeq\x12'\n" +
+	"\x0fof_other_source\x18\xf61 \x01(\bR\rofOtherSource\x120\n" +
 	"\x05probe\x18\x9c1 \x01(\v2\x19.fleetwave.v1.BuildResultR\x05probe\x12%\n" +
 	"\x0eprobe_base_seq\x18\x9d1 \x01(\x04R\fprobeBaseSeq\x12$\n" +
 	"\rformer_builds\x18\x802 \x03(\tR\fformerBuilds\x12(\n" +

@@ -61,4 +61,6 @@ To take hosts back on a guess is a wrong answer. The other side of the choice is
 The trap is a builder that cannot get the head, because the server has pruned it. It doubts every tip, so not even a new commit would help. Such a tip gets the 30 s if it contains the oldest known commit and is no known tip.
 For a history that shares nothing with the known one, a new commit must name the head in its subject, as the command in `status` does.
 
+The same now goes for a tip that has been dropped ([K9](bugs/K9-lagging-replica-brings-a-dropped-commit-back.md)).
+
 `git-history` and `force-push-with-publish` now require that hosts stay and that `status` says why, and then that a new commit, or a rollback, has the old effect.

@@ -218,7 +218,7 @@ func (p placeholders) checkEmptyFolders(output *artifact.Source) error {
 		for _, file := range unfetched {
 			mayBeChance := !strings.Contains(file.path, "/") && !roots[filepath.Dir(f.Path)] // as var/data is, beside a submodule data
 			if f.Kind == artifact.Folder && !filled[f.Path] && !mayBeChance && strings.HasSuffix("/"+f.Path, "/"+file.path) {
-				return file.failure()
+				return file.emptyFolder(f.Path)
 			}
 		}
 	}
@@ -274,6 +274,12 @@ func (e externalFile) failure() error {
 	}
 	return badCommit("%q is %s, which builders do not fetch, and the build has read it: have source.build fetch it or, "+
 		"if the build does not need it, exclude it in source.paths", e.path, what)
+}
+
+// emptyFolder fails the commit, although a sound build may make such a folder for its own use.
+func (e externalFile) emptyFolder(folder string) error {
+	return badCommit("%q is an empty submodule, which builders do not fetch, and the output has the empty folder %q: have source.build fetch it or, "+
+		"if that folder is the build's own, put a file in it or exclude the submodule in source.paths", e.path, folder)
 }
 
 // doubt fails the commit, although a sound build may give the same bytes: no further try could tell.

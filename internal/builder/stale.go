@@ -14,7 +14,8 @@ import (
 
 // A git server with replicas can answer with a tip that the branch had earlier. That looks just like a force push back to that commit,
 // and to believe it would roll older code out. So an earlier tip is believed only once it has lasted, and no commit sets out meanwhile. One
-// that lacks a live commit is never believed: that takes a new commit on top, a rollback or another source.branch. See journal/stale-tips.md.
+// that lacks a live commit is never believed: that takes a new commit on top, a rollback or another source.branch. Nor is one that has been
+// dropped. See journal/stale-tips.md.
 
 const (
 	// rewindAfter is how long an earlier tip must last, with no builder seeing the controllers' head meanwhile.
@@ -49,11 +50,15 @@ func (d *doubt) note(known *api.GetServiceResponse, now time.Time) {
 // A staleTip is the error of a poll whose answer is not believed yet.
 type staleTip struct {
 	head, tip string
-	dropsLive bool
+	// No time settles the doubt about a tip that lacks a live commit, or that has been dropped before.
+	dropsLive, wasDropped bool
 }
 
 func (e staleTip) Error() string {
-	if e.dropsLive {
+	if e.wasDropped {
+		return fmt.Sprintf("the repository shows %s in place of %s, but that commit has been dropped. A replica may be behind, so it does not ship. "+
+			"If it is meant to be back, push `git commit --allow-empty -m 'Restore %[1]s after %[2]s'` on top", fleet.Short(e.tip), fleet.Short(e.head))
+	} else if e.dropsLive {
 		return fmt.Sprintf("the repository shows %s in place of %s, so it lacks live commits. A replica may be behind, so hosts keep them. "+
 			"If that was a force push, roll back, or push `git commit --allow-empty -m 'Drop %[2]s'` on top", fleet.Short(e.tip), fleet.Short(e.head))
 	}
@@ -67,7 +72,9 @@ func (b *builder) awaitRewind(ctx context.Context, w *watcher, m *mirror, known 
 	if err != nil {
 		return err
 	}
-	if dropsLive = dropsLive && !known.HeadOfOtherBranch; b.hasLasted(w, known) && !dropsLive {
+	dropsLive = dropsLive && !known.HeadOfOtherBranch
+	wasDropped := slices.Contains(known.Dropped, tip) && !known.HeadOfOtherBranch
+	if b.hasLasted(w, known) && !dropsLive && !wasDropped {
 		return nil
 	}
 	if !w.doubt.reported {
@@ -76,7 +83,7 @@ func (b *builder) awaitRewind(ctx context.Context, w *watcher, m *mirror, known 
 		}
 		w.doubt.reported = true
 	}
-	return staleTip{head: known.Head, tip: tip, dropsLive: dropsLive}
+	return staleTip{head: known.Head, tip: tip, dropsLive: dropsLive, wasDropped: wasDropped}
 }
 
 // hasLasted takes one more answer that is in doubt, and reports whether such answers have gone on for long enough.

@@ -145,7 +145,7 @@ func TestAReplicaThatIsBehindGetsNoRevertRefused(t *testing.T) {
 	}
 }
 
-func TestADroppedTipReturnsOnlyOnceItHasLasted(t *testing.T) {
+func TestADroppedTipReturnsOnlyUnderANewCommit(t *testing.T) {
 	w := newRevertWorld(t)
 	b, watching := w.builder(Config{}), &watcher{}
 	first, rewound := w.report().Id, w.replica()
@@ -161,8 +161,31 @@ func TestADroppedTipReturnsOnlyOnceItHasLasted(t *testing.T) {
 		t.Fatal("one answer brought the dropped commit back")
 	}
 	watching.doubt.lasted = rewindAfter
-	if w.pollAt(w.origin, b, watching); w.head() != mistake {
+	if err := w.pollAt(w.origin, b, watching); w.head() != first || err == nil || !strings.Contains(err.Error(), "Restore "+mistake[:12]) {
+		t.Fatalf("a replica that is far behind brought the dropped commit back: %v", err)
+	}
+	onTop := w.change("c.txt", "meant")
+	if w.pollAt(w.origin, b, watching); w.head() != onTop {
 		t.Error("it could not be pushed again")
+	}
+}
+
+func TestAReplicaThatIsFarBehindUndoesNoRewrite(t *testing.T) {
+	w := newRevertWorld(t)
+	b, watching := w.builder(Config{}), &watcher{}
+	w.report()
+	w.change("b.txt", "mistake")
+	lagging := w.replica()
+	w.pollAt(w.origin, b, watching)
+	w.git("commit", "--amend", "-m", "amended")
+	w.git("push", "--force", "origin", "main")
+	w.pollAt(w.origin, b, watching)
+	amended := w.head()
+
+	w.pollAt(lagging, b, watching)
+	watching.doubt.lasted = rewindAfter
+	if err := w.pollAt(lagging, b, watching); err == nil || w.head() != amended {
+		t.Errorf("the dropped commit is back: %v", err)
 	}
 }
 

@@ -222,8 +222,8 @@ func (b *builder) findChange(ctx context.Context, w *watcher, m *mirror, known *
 		return branchChange{}, nil
 	}
 	if commits, err := m.since(ctx, head, tip); err != nil || len(commits) > 0 {
-		if err == nil && slices.Contains(known.Dropped, tip) && !known.HeadOfOtherBranch && !b.hasLasted(w, known) {
-			err = staleTip{head: head, tip: tip}
+		if err == nil && slices.Contains(known.Dropped, tip) && !known.HeadOfOtherBranch {
+			err = staleTip{head: head, tip: tip, wasDropped: true}
 		}
 		return branchChange{commits: commits}, err
 	}

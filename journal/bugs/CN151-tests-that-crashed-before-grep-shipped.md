@@ -12,4 +12,7 @@
 
 **Test.** `TestAFailureDoesNotChooseTheBranchThatPassesACheck` in internal/support/script.
 
-**What is left.** `if ./tests >log && grep FAILED log; then exit 1; fi` (`CASE=log`) has the form of `if is_release && grep TODO`, in which the first command may say no.
+**Later.** `if ./tests >log && grep FAILED log; then exit 1; fi` (`CASE=log`) was left, as it has the form of `if is_release && grep TODO`, in which the first command may say no. But they differ: one saves its output
+in a file or variable that the rest of the condition reads, which is a pipe by another name. It now has a pipe's rule, unless it is a search or a look-up. The test is `TestACommandThatSavesItsOutputForACheckMustNotFail`.
+
+**What is left.** A command that names its own file, as in `if ./tests -o log && grep FAILED log`, cannot be told from `if is_text log && grep TODO log`. It is in `knownbugs/K10`.

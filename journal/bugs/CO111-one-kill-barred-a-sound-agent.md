@@ -12,4 +12,6 @@
 
 **Test.** `TestAnAgentThatIsKilledOnItsFirstTrialGetsAnother`.
 
-**What is left.** An agent that alone is paused for over 15 s looks like one that hangs, and is barred (`CASE=pause`). A second try would double the time for which a hung agent's host takes no orders, and the lab demands one start. It was not built.
+**Later.** An agent that alone was paused for over 15 s (`CASE=pause`) was thought to look like one that hangs. But the kernel tells a parent whether its child is stopped. The launcher now asks before it gives up,
+and such an agent gets a second trial, like one that was killed. One that hangs still gets one. The launcher is the installed binary, so this takes the new package.
+The tests are `TestTheWayBackFromATrial` and `TestAnAgentThatIsPausedOnItsFirstTrialGetsAnotherButNotOneThatHangs`.

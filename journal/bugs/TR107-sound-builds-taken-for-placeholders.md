@@ -17,3 +17,8 @@ A single name counts only at the top of the output, or beside a `.gitmodules`. A
 ## Test
 
 `TestAPlaceholderNeverShipsInPlaceOfItsFiles` in internal/builder.
+
+## Why the rest stays
+
+`mkdir out/data` and `git archive HEAD data | tar -x -C out` give the same output, and neither opens the submodule. Only the second lacks files that hosts need. To refuse both is the safe side.
+The refusal used to say that the build had read the submodule. It now names the folder, and the remedy of putting a file in it. `knownbugs/run TR107` shows both forms.

@@ -6,4 +6,5 @@
 
 **Fix.** They no longer do. The test is `TestStricterChecksSpareSoundScripts`.
 
-**What is left.** A trap that asks a server to stop, and returns over 0.2 s before it has, fails the build. That job looks like tests that nothing waits for. The log names the remedy, which is `wait`.
+**Later.** A trap that asked a server to stop, and returned over 0.2 s before it had, still failed the build, since that job looks like tests that nothing waits for. No guess is needed: the script's shell now waits
+for such a job after the trap, for up to a minute, and goes by its status. The test is `TestAJobThatOutlivesATrapIsJudgedByItsStatus`. A job that never ends now fails its build a minute later.

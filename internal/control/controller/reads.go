@@ -102,9 +102,9 @@ func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api
 				&api.BarredBuild{Build: bar.Build, Reason: bar.Reason})
 		}
 		for _, c := range svc.Commits {
-			if c.Dropped {
+			if svc.RemovedByForcePush(c) {
 				described.Dropped = append(described.Dropped, c.Id)
-			} else if req.WithBranch {
+			} else if !c.Dropped && req.WithBranch {
 				described.Branch = append(described.Branch, c.Id)
 			}
 		}

@@ -30,20 +30,23 @@ func (w *walk) decide(e *Entry) {
 		enough++
 	}
 	keepsLosing := t.LostInARow >= enough && t.Losses >= t.Passes+enough
-	e.Named = keepsLosing && !w.mayNeedWhatItLacked(e) && !mayBeADependant(e)
+	e.MayNeed = w.earlierCommitsLacked(e)
+	e.Named = keepsLosing && len(e.MayNeed) == 0 && !mayBeADependant(e)
 	builtAnew := t.LastLost.GetBuilder() != ""
 	lasting := t.LastLost.GetBegan().GetFleetMs() >= w.revertDueMs(e) && t.LastLost.GetSettings() == w.Settings
 	e.Convicted = e.Named && !e.Fixed && !oneHost && builtAnew && lasting
 	e.AwaitsFix = e.Convicted && (!w.triedUpTo(e, w.lostUpTo(t), w.lastPossibleFix(e)) || w.untriedCompanion(e) != nil || t.Open.GetCompanion() != "")
 }
 
-// mayNeedWhatItLacked reports whether a commit has last lost without an earlier one that is still on the branch. Git does not see
+// earlierCommitsLacked returns the earlier commits, still on the branch, without which a commit has last lost. Git does not see
 // every need, so that may be all that is wrong with it.
-func (w *walk) mayNeedWhatItLacked(e *Entry) bool {
-	return slices.ContainsFunc(e.Trial.GetLastLost().GetSuspect().GetTree().GetWithout(), func(id string) bool {
-		c := w.Find(id)
-		return c != nil && c.Seq < e.Seq && c.RevertedBy == "" && !c.Dropped
-	})
+func (w *walk) earlierCommitsLacked(e *Entry) (ids []string) {
+	for _, id := range e.Trial.GetLastLost().GetSuspect().GetTree().GetWithout() {
+		if c := w.Find(id); c != nil && c.Seq < e.Seq && c.RevertedBy == "" && !c.Dropped {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // mayBeADependant reports whether the fault may lie in one of the commits that need an entry, since it has yet to lose without them.

@@ -50,7 +50,10 @@ func whatEndsAHold(svc *state.Service, e *judge.Entry) string {
 		return ""
 	}
 	ends := fmt.Sprintf("\n%s It is tried again, and ships once it passes, or after `fleetwave free %s`.", whoWaits(svc, e), fleet.Short(e.Id))
-	if src := svc.Spec.Source; fleet.RevertsCulprits(src) && !svc.BuildsElsewhere() && e.Revert.GetRefusal() == "" {
+	if src := svc.Spec.Source; len(e.MayNeed) > 0 {
+		ends += fmt.Sprintf(" It was tried without %s, which it may need, so it is neither named as a culprit nor reverted until that ships or is reverted."+
+			" If it is at fault, revert it yourself.", fleet.ShortIDs(e.MayNeed))
+	} else if fleet.RevertsCulprits(src) && !svc.BuildsElsewhere() && e.Revert.GetRefusal() == "" {
 		ends += fmt.Sprintf(" It is reverted if it still fails %v after it first did.", fleet.RevertAfter(src))
 	}
 	return ends

@@ -442,3 +442,16 @@ func TestOnceHoldingIsOffLaterCommitsAreSaidToWaitForACulprit(t *testing.T) {
 	w.merge("fix")
 	w.wantLive("broken a b fix", 5*time.Minute)
 }
+
+func TestWhereSaysThatARevertWaitsForAnEarlierHold(t *testing.T) {
+	w := newWorld(t)
+	w.merge("early")
+	w.hold("early")
+	w.merge("bad sound")
+	w.wantInTheEnd("sound", "")
+	if why := w.whereIs("bad").Explanation; !strings.Contains(why, "tried without early") || strings.Contains(why, "It is reverted if") {
+		t.Errorf("`where` says %q", why)
+	}
+	w.free("early")
+	w.wantInTheEnd("early sound", "bad")
+}

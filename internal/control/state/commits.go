@@ -120,11 +120,11 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 		return nil
 	}
 
-	svc.HeadDoubtedMs, svc.HeadOfOtherBranch = 0, false
 	var needed []*api.Commit
 	if seen.Rewritten {
-		needed = svc.dropAfter(seen.Fork)
+		needed = svc.dropAfter(seen.Fork, svc.HeadOfOtherBranch)
 	}
+	svc.HeadDoubtedMs, svc.HeadOfOtherBranch = 0, false
 	if len(svc.seqOf) > 2*len(svc.Commits) {
 		svc.indexCommits()
 	}

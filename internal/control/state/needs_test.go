@@ -133,3 +133,20 @@ func TestNoFallbackHasADroppedCommit(t *testing.T) {
 		t.Error("hosts may fall back to the dropped commit")
 	}
 }
+
+// Builders never believe a tip that a force push has removed. The new branch of a service may well move on to a commit of the old one.
+func TestAChangeOfSourceIsNoForcePush(t *testing.T) {
+	for name, change := range map[string]func(*api.Service){
+		"branch":     func(s *api.Service) { s.Source.Branch = "release" },
+		"repository": func(s *api.Service) { s.Source.Repository = "fork" },
+		"nothing":    func(*api.Service) {},
+	} {
+		l := reverting(t, 10)
+		changeSource(l, change)
+		rewrite := &api.ObserveCommitsRequest{After: l.Svc().Head, Rewritten: true, Commits: []*api.Commit{{Id: "new"}}}
+		l.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: rewrite}})
+		if c := l.Svc().CommitByID("sound"); !c.Dropped || l.Svc().RemovedByForcePush(c) != (name == "nothing") {
+			t.Errorf("after a change of %s, the commit is %v", name, c)
+		}
+	}
+}

@@ -13,7 +13,7 @@ import (
 
 // dropAfter takes the commits after a fork off the branch. It returns those that no next release was to lack: the live ones, and those
 // up to the floor.
-func (svc *Service) dropAfter(fork string) (needed []*api.Commit) {
+func (svc *Service) dropAfter(fork string, ofOtherSource bool) (needed []*api.Commit) {
 	var dropped []*api.Commit
 	forkSeq := svc.CommitByID(fork).GetSeq()
 	for _, c := range svc.Commits {
@@ -27,11 +27,16 @@ func (svc *Service) dropAfter(fork string) (needed []*api.Commit) {
 		}
 	}
 	for _, c := range dropped {
-		c.Dropped, c.DroppedAfterSeq = true, svc.Commits[len(svc.Commits)-1].Seq
+		c.Dropped, c.DroppedAfterSeq, c.OfOtherSource = true, svc.Commits[len(svc.Commits)-1].Seq, ofOtherSource
 	}
 	svc.Head, svc.Next = fork, nil
 	svc.forgetDroppedReverts()
 	return needed
+}
+
+// RemovedByForcePush reports whether a commit has been taken off the service's present branch, and is not back.
+func (svc *Service) RemovedByForcePush(c *api.Commit) bool {
+	return c.Dropped && !c.OfOtherSource && svc.CommitByID(c.Id) == c
 }
 
 // dropWaiting follows a change of branch. The waiting commits may not be on the new one. If they are, a builder reports them again.
@@ -43,7 +48,7 @@ func (svc *Service) dropWaiting() (hadFloor bool) {
 			fork = c
 		}
 	}
-	return len(svc.dropAfter(fork.GetId())) > 0
+	return len(svc.dropAfter(fork.GetId(), true)) > 0
 }
 
 // raiseFloorOverRewrite puts the floor at the first of some new commits by which every needed one has come back. If any cannot be

@@ -190,7 +190,7 @@ func (u *upgrader) begin(ctx context.Context) {
 			p.fail(api.Program_FAULT_HOST, f.Why)
 		case f.Unproved && !u.listenForLeader(ctx):
 			p.fail(api.Program_FAULT_HOST, f.Why+", but nor did the agent before it")
-		case wasOnTrial && f.WasKilled() && u.record.Tries <= 1: // A host that is short of memory may kill any process.
+		case wasOnTrial && (f.WasKilled() || f.Paused) && u.record.Tries <= 1: // That may happen to any process, as on a host that is short of memory.
 			p.fail(api.Program_FAULT_HOST, f.Why)
 			p.Ran = true
 		case wasOnTrial:

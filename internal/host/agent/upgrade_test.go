@@ -206,3 +206,13 @@ func TestNoRebootStartsAnEarlierAgentThatIsBeingRolledOutAgain(t *testing.T) {
 		t.Errorf("a reboot may start %v", u.record.Confirmed)
 	}
 }
+
+func TestAnAgentThatIsPausedOnItsFirstTrialGetsAnotherButNotOneThatHangs(t *testing.T) {
+	for paused, want := range map[bool]api.Program_Fault{true: api.Program_FAULT_HOST, false: api.Program_FAULT_NEVER_READY} {
+		tried := agentOf("new", 2)
+		launch := launcher.Launch{Failures: []launcher.Failure{{Agent: tried, Why: "stopped making progress", Paused: paused}}}
+		if got := beginUpgrader(t, launcher.Record{OnTrial: &tried, Tried: "new", Tries: 1}, launch, true).programs[0].Fault; got != want {
+			t.Errorf("with paused=%t the fault is %v, and not %v", paused, got, want)
+		}
+	}
+}

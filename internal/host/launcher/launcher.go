@@ -19,6 +19,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -217,6 +219,9 @@ func (l *launcher) watch(c *child) {
 	defer ticker.Stop()
 	silentAt, unprovedAt, abortedAt := startTicks, int(c.ProveWithin/tick), 0
 	abort := func(f Failure) {
+		if c.isPaused() {
+			f.Why, f.Paused = f.Why+", since a signal had paused it", true
+		}
 		c.failure, abortedAt = f, c.ticks
 		_ = syscall.Kill(c.pid, syscall.SIGABRT)
 	}
@@ -253,6 +258,11 @@ func (l *launcher) watch(c *child) {
 			}
 		}
 	}
+}
+
+func (c *child) isPaused() bool {
+	var stop unix.Siginfo
+	return unix.Waitid(unix.P_PID, c.pid, &stop, unix.WSTOPPED|unix.WNOHANG|unix.WNOWAIT, nil) == nil && stop.Signo != 0
 }
 
 // end kills the agent, unless it has exited, and says how it ended.

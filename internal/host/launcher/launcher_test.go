@@ -76,6 +76,7 @@ func TestTheWayBackFromATrial(t *testing.T) {
 		"it exits":                   {"exit 3", "3.0.0 2.0.0", "exited with status 3"},
 		"it exits as if all is well": {"exit 0", "3.0.0 2.0.0", "exited with status 0"},
 		"it gets no permit":          {"trap '' ABRT; while echo {} >&3; do sleep 0.2 3>&-; done", "3.0.0 2.0.0", "get a permit within 2s"},
+		"it is paused":               {"kill -STOP $$", "3.0.0 2.0.0", "a signal had paused it"},
 		"it proves itself":           {`echo '{"proved":true}' >&3; sleep 4; ` + stops, "3.0.0", ""},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -65,6 +65,8 @@ type Failure struct {
 	// NotStarted means that none of its code ran, and Unproved that it worked but got no permit.
 	NotStarted bool `json:"not_started,omitempty"`
 	Unproved   bool `json:"unproved,omitempty"`
+	// Paused means that a signal such as SIGSTOP was keeping it from running when the launcher gave it up.
+	Paused bool `json:"paused,omitempty"`
 }
 
 const endedBySignal = "was ended by the signal "

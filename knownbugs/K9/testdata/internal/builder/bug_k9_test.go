@@ -4,13 +4,14 @@ import (
 	"testing"
 )
 
-func TestBugK9AReplicaThatLagsForLongBringsADroppedCommitBack(t *testing.T) {
+func TestBugK9AReplicaWithAnUnseenCommitBringsADroppedCommitBack(t *testing.T) {
 	w := newRevertWorld(t)
 	b, watching := w.builder(Config{}), &watcher{}
 	first, rewound := w.report().Id, w.replica()
 	w.change("b.txt", "mistake")
+	w.pollAt(w.origin, b, watching)
+	w.change("c.txt", "unseen")
 	lagging := w.replica()
-	w.pollAt(lagging, b, watching)
 	for _, server := range []string{rewound, lagging} {
 		w.pollAt(server, b, watching)
 		watching.doubt.lasted = rewindAfter

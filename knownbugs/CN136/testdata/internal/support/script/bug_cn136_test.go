@@ -5,7 +5,7 @@ import (
 )
 
 func TestBugCN136EchoChangesDataInAScriptWithAnEscape(t *testing.T) {
-	if got := run(t, `echo "a\tb" >/dev/null; echo "$(printf 'a\134nb')"`, Build); got != `a\nb` {
+	if got := run(t, `row="a\tb"; echo "$row" >/dev/null; echo "$(printf 'a\134nb')"`, Build); got != `a\nb` {
 		t.Errorf("it printed %q", got)
 	}
 }
