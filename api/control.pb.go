@@ -7065,7 +7065,9 @@ type ObserveCommitsRequest struct {
 	// The branch has further commits, which did not fit into this request.
 	Partial bool `protobuf:"varint,760,opt,name=partial,proto3" json:"partial,omitempty"`
 	// There are no commits to report: the repository shows a tip that lacks `after`, and a replica may be behind.
-	Doubted       bool `protobuf:"varint,761,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Doubted bool `protobuf:"varint,761,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// A digest of the settings under which the branch was read. The report is refused if the service has others by now.
+	ReadingDigest string `protobuf:"bytes,6300,opt,name=reading_digest,json=readingDigest,proto3" json:"reading_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7147,6 +7149,13 @@ func (x *ObserveCommitsRequest) GetDoubted() bool {
 		return x.Doubted
 	}
 	return false
+}
+
+func (x *ObserveCommitsRequest) GetReadingDigest() string {
+	if x != nil {
+		return x.ReadingDigest
+	}
+	return ""
 }
 
 type ClaimCommitRequest struct {
@@ -7939,8 +7948,10 @@ type FinishCommitRequest struct {
 	Job string `protobuf:"bytes,520,opt,name=job,proto3" json:"job,omitempty"`
 	// With conflicts: the commits that could not be taken out.
 	ConflictsWith []string `protobuf:"bytes,521,rep,name=conflicts_with,json=conflictsWith,proto3" json:"conflicts_with,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A digest of the commands that were run. The result does not count if the service has others by now.
+	CommandsDigest string `protobuf:"bytes,6300,opt,name=commands_digest,json=commandsDigest,proto3" json:"commands_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FinishCommitRequest) Reset() {
@@ -8070,6 +8081,13 @@ func (x *FinishCommitRequest) GetConflictsWith() []string {
 		return x.ConflictsWith
 	}
 	return nil
+}
+
+func (x *FinishCommitRequest) GetCommandsDigest() string {
+	if x != nil {
+		return x.CommandsDigest
+	}
+	return ""
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -8701,7 +8719,7 @@ const file_control_proto_rawDesc = "" +
 	"\tproof_key\x18\x02 \x01(\fR\bproofKey\x121\n" +
 	"\vmember_list\x18\x03 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\"\x0e\n" +
 	"\fLeaveRequest\"\x12\n" +
-	"\x10GetRosterRequest\"\xdf\x01\n" +
+	"\x10GetRosterRequest\"\x87\x02\n" +
 	"\x15ObserveCommitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12.\n" +
@@ -8709,7 +8727,8 @@ const file_control_proto_rawDesc = "" +
 	"\trewritten\x18\x04 \x01(\bR\trewritten\x12\x12\n" +
 	"\x04fork\x18\x05 \x01(\tR\x04fork\x12\x19\n" +
 	"\apartial\x18\xf8\x05 \x01(\bR\apartial\x12\x19\n" +
-	"\adoubted\x18\xf9\x05 \x01(\bR\adoubted\"\xa3\x05\n" +
+	"\adoubted\x18\xf9\x05 \x01(\bR\adoubted\x12&\n" +
+	"\x0ereading_digest\x18\x9c1 \x01(\tR\rreadingDigest\"\xa3\x05\n" +
 	"\x12ClaimCommitRequest\x12P\n" +
 	"\n" +
 	"unreadable\x18\x01 \x03(\v20.fleetwave.v1.ClaimCommitRequest.UnreadableEntryR\n" +
@@ -8788,7 +8807,7 @@ const file_control_proto_rawDesc = "" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\"=\n" +
 	"\x13ExtendClaimResponse\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12\x12\n" +
-	"\x04wait\x18d \x01(\bR\x04wait\"\xa8\x03\n" +
+	"\x04wait\x18d \x01(\bR\x04wait\"\xd2\x03\n" +
 	"\x13FinishCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -8804,7 +8823,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0fcontrol_failure\x18\x18 \x01(\tR\x0econtrolFailure\x12#\n" +
 	"\rcontrol_build\x18\x19 \x01(\tR\fcontrolBuild\x12\x11\n" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\x12&\n" +
-	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith2\x87\x18\n" +
+	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith\x12(\n" +
+	"\x0fcommands_digest\x18\x9c1 \x01(\tR\x0ecommandsDigest2\x87\x18\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +

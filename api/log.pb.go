@@ -2275,6 +2275,7 @@ type Fail struct {
 	// See Ending.
 	FailedOnlyUnderTraffic bool `protobuf:"varint,271,opt,name=failed_only_under_traffic,json=failedOnlyUnderTraffic,proto3" json:"failed_only_under_traffic,omitempty"`
 	WorseWithoutControl    bool `protobuf:"varint,272,opt,name=worse_without_control,json=worseWithoutControl,proto3" json:"worse_without_control,omitempty"`
+	FailedWithinAWave      bool `protobuf:"varint,6300,opt,name=failed_within_a_wave,json=failedWithinAWave,proto3" json:"failed_within_a_wave,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -2354,6 +2355,13 @@ func (x *Fail) GetFailedOnlyUnderTraffic() bool {
 func (x *Fail) GetWorseWithoutControl() bool {
 	if x != nil {
 		return x.WorseWithoutControl
+	}
+	return false
+}
+
+func (x *Fail) GetFailedWithinAWave() bool {
+	if x != nil {
+		return x.FailedWithinAWave
 	}
 	return false
 }
@@ -5712,7 +5720,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
 	"\x0eNameOldRelease\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\x98\x02\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\xca\x02\n" +
 	"\x04Fail\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -5722,7 +5730,8 @@ const file_log_proto_rawDesc = "" +
 	"repeatable\x18\x8e\x02 \x01(\bR\n" +
 	"repeatable\x12:\n" +
 	"\x19failed_only_under_traffic\x18\x8f\x02 \x01(\bR\x16failedOnlyUnderTraffic\x123\n" +
-	"\x15worse_without_control\x18\x90\x02 \x01(\bR\x13worseWithoutControl\"E\n" +
+	"\x15worse_without_control\x18\x90\x02 \x01(\bR\x13worseWithoutControl\x120\n" +
+	"\x14failed_within_a_wave\x18\x9c1 \x01(\bR\x11failedWithinAWave\"E\n" +
 	"\fSettleEnding\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x1b\n" +
 	"\tgives_way\x18\x02 \x01(\bR\bgivesWay\"L\n" +

@@ -150,7 +150,9 @@ func (b *builder) runClaim(ctx context.Context, job *api.ClaimCommitResponse) (*
 	if !isProbe(job) {
 		log = b.stores.openLog(service.Name, commit)
 	}
-	result := &api.FinishCommitRequest{Service: service.Name, Commit: commit, Attempt: attemptNumber(job), Job: job.Job}
+	result := &api.FinishCommitRequest{
+		Service: service.Name, Commit: commit, Attempt: attemptNumber(job), Job: job.Job, CommandsDigest: fleet.CommandsDigest(service.Source),
+	}
 	for _, change := range job.LeaveOut {
 		result.Without = append(result.Without, change.Commit)
 	}

@@ -78,7 +78,9 @@ func (b *builder) awaitRewind(ctx context.Context, w *watcher, m *mirror, known 
 		return nil
 	}
 	if !w.doubt.reported {
-		if _, err := call(ctx, b.controllers.ObserveCommits, &api.ObserveCommitsRequest{Service: w.service, After: known.Head, Doubted: true}); err != nil {
+		report := w.reportAfter(known.Head)
+		report.Doubted = true
+		if _, err := call(ctx, b.controllers.ObserveCommits, report); err != nil {
 			return err
 		}
 		w.doubt.reported = true

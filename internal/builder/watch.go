@@ -176,7 +176,7 @@ func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
 		return err
 	} else if tip == w.head.Load() {
 		if w.switched.Swap(false) { // This branch has the same head. If the report fails, the next listing has it repeated.
-			_, _ = call(ctx, b.controllers.ObserveCommits, &api.ObserveCommitsRequest{Service: w.service, After: tip})
+			_, _ = call(ctx, b.controllers.ObserveCommits, w.reportAfter(tip))
 		}
 		w.upToDate(began)
 		return nil
@@ -199,14 +199,19 @@ func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
 		err = b.observe(ctx, w, m, known.Head, found)
 	}
 	if err != nil {
-		if b.headHasMoved(ctx, w.service, known.Head) {
-			return nil // Another builder reported first. The next poll checks that it reported everything.
+		if b.wasOvertaken(ctx, w, known.Head) {
+			return nil // The next poll checks that everything has been reported.
 		}
 		return err
 	}
 	w.head.Store(tip)
 	w.upToDate(began)
 	return nil
+}
+
+// reportAfter returns an empty report of what follows a head.
+func (w *watcher) reportAfter(head string) *api.ObserveCommitsRequest {
+	return &api.ObserveCommitsRequest{Service: w.service, After: head, ReadingDigest: fleet.ReadingDigest(w.source)}
 }
 
 // upToDate records that the controllers had the whole branch at some time.
@@ -247,15 +252,17 @@ func (b *builder) findChange(ctx context.Context, w *watcher, m *mirror, known *
 	return found, err
 }
 
-func (b *builder) headHasMoved(ctx context.Context, service, from string) bool {
-	now, err := call(ctx, b.controllers.GetService, &api.GetServiceRequest{Service: service})
-	return err == nil && now.Head != from
+// wasOvertaken reports whether another builder has reported what follows a head, or the service has another source by now.
+func (b *builder) wasOvertaken(ctx context.Context, w *watcher, head string) bool {
+	now, err := call(ctx, b.controllers.GetService, &api.GetServiceRequest{Service: w.service})
+	return err == nil && (now.Head != head || fleet.ReadingDigest(now.Service.GetSource()) != fleet.ReadingDigest(w.source))
 }
 
 // observe reports a change in batches. The controllers accept a batch only if it follows their current head.
 func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head string, found branchChange) error {
 	service := w.service
-	req := &api.ObserveCommitsRequest{Service: service, After: head, Rewritten: found.rewritten, Fork: found.fork}
+	req := w.reportAfter(head)
+	req.Rewritten, req.Fork = found.rewritten, found.fork
 	before := head
 	if found.rewritten {
 		before = found.fork
@@ -305,7 +312,7 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 		}
 		b.log.Info("saw commits",
 			"service", service, "count", len(req.Commits), "head", fleet.Short(before), "rewritten", req.Rewritten)
-		req = &api.ObserveCommitsRequest{Service: service, After: before}
+		req = w.reportAfter(before)
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 // errAsking marks a query that failed, wholly or in part, as opposed to one whose answer holds no number.
@@ -38,7 +39,9 @@ func infinite(value float64) error { return unusable{fmt.Errorf("the query gives
 
 // compare finds a comparison good only on whole answers that are finite numbers.
 func (s server) compare(ctx context.Context, q *rollout.Analysis) rollout.Finding {
-	value, err := s.query(ctx, q, q.New)
+	asked := clock.Wall()
+	value, at, err := s.query(ctx, q, q.New, 0)
+	ahead := clockAhead(at, asked, clock.Wall())
 	hasOld := q.Old.Build != "" && len(q.Old.Hosts) > 0
 	switch {
 	case err != nil:
@@ -51,17 +54,28 @@ func (s server) compare(ctx context.Context, q *rollout.Analysis) rollout.Findin
 		return passIfFinite(value, ", and there are no old ones")
 	}
 
-	old, err := s.query(ctx, q, q.Old)
+	old, _, err := s.query(ctx, q, q.Old, ahead)
 	if err == nil && math.IsInf(old, 0) {
 		err = infinite(old)
 	}
 	if err != nil {
-		return noNumber(fmt.Sprintf("%.4g on the new hosts, but no data for the old", value), err)
+		f := noNumber(fmt.Sprintf("%.4g on the new hosts, but no data for the old", value), err)
+		f.OnlyOldIsMissing = !f.Unanswered && !f.Unusable
+		return f
 	}
 	if limit := old**q.MaxRatio + q.Tolerance; value > limit {
 		return found(rollout.Bad, "%.4g on the new hosts against %.4g on the old, which allows %.4g", value, old, limit)
 	}
 	return passIfFinite(value, fmt.Sprintf(" against %.4g on the old", old))
+}
+
+// clockAhead returns how far Prometheus's clock is ahead of this one, given the time that it put on an answer about the present.
+// It errs towards the past, since a later moment than was meant may show the new build in place of the old.
+func clockAhead(theirs, asked, answered time.Time) time.Duration {
+	if theirs.Before(asked.Truncate(time.Second)) || theirs.After(answered) {
+		return theirs.Sub(answered)
+	}
+	return 0
 }
 
 func passIfFinite(value float64, more string) rollout.Finding {
@@ -71,55 +85,55 @@ func passIfFinite(value float64, more string) rollout.Finding {
 	return found(rollout.Good, "%.4g on the new hosts%s", value, more)
 }
 
-// query never returns NaN.
-func (s server) query(ctx context.Context, q *rollout.Analysis, of rollout.Cohort) (float64, error) {
+// query returns a number other than NaN, and its time by Prometheus's clock, which is so far ahead of this one.
+func (s server) query(ctx context.Context, q *rollout.Analysis, of rollout.Cohort, ahead time.Duration) (value float64, at time.Time, err error) {
 	client, err := prometheus.NewClient(prometheus.Config{Address: q.Prometheus, RoundTripper: s})
 	if err != nil {
-		return 0, err
+		return 0, at, err
 	}
 	// With no time given Prometheus uses its own clock, which is the one that its samples are on.
 	var asOf time.Time
 	if of.AsOfUnixMs != 0 {
-		asOf = time.UnixMilli(of.AsOfUnixMs)
+		asOf = time.UnixMilli(of.AsOfUnixMs).Add(ahead)
 	}
 	answer, warnings, _, err := v1.NewAPI(wholeAnswers{client}).Query(ctx, fillIn(q, of), asOf)
 	if _, tooLong := errors.AsType[*http.MaxBytesError](err); tooLong {
-		return 0, unusable{errors.New("the query matches thousands of series, and must give one")}
+		return 0, at, unusable{errors.New("the query matches thousands of series, and must give one")}
 	} else if _, partial := errors.AsType[unusable](err); partial {
-		return 0, fmt.Errorf("%w: %w", errAsking, err)
+		return 0, at, fmt.Errorf("%w: %w", errAsking, err)
 	} else if err != nil {
-		return 0, fmt.Errorf("%w: %s", errAsking, s.redact(fleet.WithoutURL(err).Error()))
+		return 0, at, fmt.Errorf("%w: %s", errAsking, s.redact(fleet.WithoutURL(err).Error()))
 	}
 	for _, warning := range warnings {
 		// Some versions put mere advice among the warnings.
 		if !strings.HasPrefix(warning, "PromQL info:") {
-			return 0, unusable{fmt.Errorf("%w: it warns that %s", errAsking, s.redact(warning))}
+			return 0, at, unusable{fmt.Errorf("%w: it warns that %s", errAsking, s.redact(warning))}
 		}
 	}
 	return numberIn(answer)
 }
 
-func numberIn(answer model.Value) (float64, error) {
+func numberIn(answer model.Value) (_ float64, at time.Time, _ error) {
 	var value model.SampleValue
 	switch answer := answer.(type) {
 	case *model.Scalar:
-		value = answer.Value
+		value, at = answer.Value, answer.Timestamp.Time()
 	case model.Vector:
 		if err := fmt.Errorf("the query matches %d series, and must give one", len(answer)); len(answer) == 0 {
-			return 0, err
+			return 0, at, err
 		} else if len(answer) > 1 {
-			return 0, unusable{err}
+			return 0, at, unusable{err}
 		} else if answer[0].Histogram != nil {
-			return 0, unusable{errors.New("the query gives a histogram, and must give a number: use histogram_quantile or histogram_count")}
+			return 0, at, unusable{errors.New("the query gives a histogram, and must give a number: use histogram_quantile or histogram_count")}
 		}
-		value = answer[0].Value
+		value, at = answer[0].Value, answer[0].Timestamp.Time()
 	default:
-		return 0, unusable{errors.New("the query must give one number")}
+		return 0, at, unusable{errors.New("the query must give one number")}
 	}
 	if math.IsNaN(float64(value)) {
-		return 0, errors.New("the query gives NaN") // That is 0/0, as when there has been no request.
+		return 0, at, errors.New("the query gives NaN") // That is 0/0, as when there has been no request.
 	}
-	return float64(value), nil
+	return float64(value), at, nil
 }
 
 // wholeAnswers refuses the answers that the library would take for a number, although they hold only a part of one, or none.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -135,4 +136,32 @@ func TestTheLeaderSendsAComparisonsSecrets(t *testing.T) {
 	apply("sent nowhere else", server.URL+"/other", "")
 	apply("no program may have", server.URL, "TOKEN: {secret: token}")
 	expect("rollout.compare", "", "secret", "delete", "site", "token")
+}
+
+func TestThePastIsAskedForByPrometheussOwnClock(t *testing.T) {
+	for _, ahead := range []time.Duration{0, -time.Hour, 24 * time.Hour} {
+		switched := time.Now().Add(ahead)
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			at, value := time.Now().Add(ahead), "NaN"
+			if seconds, err := strconv.ParseFloat(r.FormValue("time"), 64); err == nil {
+				at = time.UnixMilli(int64(seconds * 1000))
+			}
+			if age := switched.Sub(at); age < time.Second && !at.After(time.Now().Add(ahead)) {
+				value = "50"
+			} else if age > 0 && age < 10*time.Minute {
+				value = "1"
+			}
+			fmt.Fprint(w, vector(fmt.Sprintf(`, "value": [%.3f, %q]`, float64(at.UnixMilli())/1000, value), ""))
+		}))
+		defer server.Close()
+		for ago, saw := range map[time.Duration]string{time.Minute: "50 on the new hosts against 1", 48 * time.Hour: "no data for the old"} {
+			got := analysis.Run(t.Context(), &rollout.Analysis{
+				Comparison: &api.Comparison{Prometheus: server.URL, Query: "errors", MaxRatio: new(2.0)},
+				Old:        rollout.Cohort{Build: "old", Hosts: []string{"h1"}, AsOfUnixMs: switched.Add(-ahead - ago).UnixMilli()},
+			}, nil)
+			if !strings.Contains(got.Saw, saw) || got.OnlyOldIsMissing != (ago > time.Hour) {
+				t.Errorf("with a clock %v ahead, a baseline of %v ago gave %+v", ahead, ago, got)
+			}
+		}
+	}
 }

@@ -62,6 +62,8 @@ type Finding struct {
 	Unanswered bool
 	// Unusable means that there is data, but that the answer is partial or is not one finite number. It never passes.
 	Unusable bool
+	// OnlyOldIsMissing means that Prometheus has data for the new cohort, and says that it has none for the old.
+	OnlyOldIsMissing bool
 }
 
 // A comparisonState tracks the analyses of one comparison during a bake.

@@ -192,3 +192,14 @@ func TestABuildFromCIGetsNoCommitReverted(t *testing.T) {
 		t.Errorf("%v is to be reverted, although its parent was not built again", r.revertsWanted())
 	}
 }
+
+func TestALateFailureBlamesNoCommitThatIsLive(t *testing.T) {
+	r := newCIRig(t)
+	r.Merge("slow", "next")
+	r.publish("next")
+	r.untilShipped("next")
+	r.Must(&api.Command{By: "ci", Kind: &api.Command_Publish{Publish: &api.PublishRequest{Commit: "slow", Failure: "the job timed out"}}})
+	if r.runFor(time.Second); r.Svc().CommitByID("slow").CulpritBecause != "" || strings.Contains(r.explain("slow"), "fix") {
+		t.Errorf("the commit is %v, and `where` says %q", r.Svc().CommitByID("slow"), r.explain("slow"))
+	}
+}

@@ -110,6 +110,8 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 	switch {
 	case seen.After != svc.Head:
 		return reject(Conflict, "the newest commit of %s is %q, not %q", svc.Name(), svc.Head, seen.After)
+	case seen.ReadingDigest != "" && seen.ReadingDigest != fleet.ReadingDigest(svc.Spec.Source):
+		return reject(Conflict, "the source of %s has changed since its branch was read", svc.Name())
 	case len(svc.Queue())+len(seen.Commits) > maxQueuedCommits && !seen.Rewritten && svc.mayShipAsItIs():
 		return reject(Conflict, "%s has %d commits waiting: more are taken when some have shipped",
 			svc.Name(), len(svc.Queue()))
@@ -220,6 +222,8 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 		return reject(NotFound, "build %s is not registered", fleet.Short(done.Build))
 	case done.ControlBuild != "" && svc.Build(done.ControlBuild) == nil:
 		return reject(NotFound, "build %s is not registered", fleet.Short(done.ControlBuild))
+	case done.CommandsDigest != "" && done.CommandsDigest != fleet.CommandsDigest(svc.Spec.Source):
+		return nil // The job is still wanted, under the new commands.
 	case strings.HasSuffix(done.Job, fleet.ProbeSuffix):
 		if _, wanted := svc.WantedJob(done.Job); wanted {
 			svc.finishProbe(c, builder, done, s.data.Now)
@@ -300,10 +304,6 @@ func (svc *Service) worthRebuilding(c *api.Commit) bool {
 	return e != nil && (c.Build == "" || e.Waits && (failed || e.OnTrial || Unpushed(e)))
 }
 
-func sameCommands(a, b *api.Source) bool {
-	return a.GetBuildCommand() == b.GetBuildCommand() && a.GetVerifyCommand() == b.GetVerifyCommand() && a.GetOutput() == b.GetOutput()
-}
-
 // rebuildOutdated sends the waiting commits that former commands have built back to the builders, once no rollout carries them.
 func (svc *Service) rebuildOutdated() {
 	for _, c := range svc.window() { // A dry run shares the others with the real state.
@@ -333,7 +333,7 @@ func (s *State) sourceChanged(svc *Service, next *api.Source) {
 		case !e.Waits || next.GetBuildCommand() == "":
 		case svc.worthRebuilding(e.Commit):
 			svc.startAfresh(e.Commit)
-		case !sameCommands(svc.Spec.Source, next):
+		case fleet.CommandsDigest(svc.Spec.Source) != fleet.CommandsDigest(next):
 			e.Commit.BuiltOtherwise = true
 		}
 	}

@@ -90,6 +90,9 @@ func (s *State) publish(svc *Service, by string, req *api.PublishRequest) error 
 		return reject(NotFound, "build %s is not registered", fleet.Short(req.Build))
 	case req.Build != "" && req.Build == svc.publishedFor(c):
 		return nil
+	case req.Build == "" && c.ShippedIn != "" && !c.Ignored:
+		s.recordRoutine(by, "published that commit %s of %s does not build, but it has shipped with a later one", fleet.Short(c.Id), svc.Name())
+		return nil
 	}
 	if earlier := svc.unpublishedBefore(c); c.Ignored && earlier != nil { // CI may build only the tip of each push.
 		if req.Build == "" {

@@ -66,10 +66,14 @@ func (a *app) publishCommit(ctx context.Context, request *api.PublishRequest, ar
 	if found, err := a.awaitSeen(ctx, request, view); err != nil {
 		return err
 	} else if found.GetStage() == "ignored" {
-		if needed, err := a.followsUnpublished(ctx, request.Service, found.Commit.Seq); err != nil {
+		switch earlier, err := a.unbuiltBefore(ctx, request.Service, found.Commit.Seq); {
+		case err != nil:
 			return refusedError(err)
-		} else if !needed {
+		case earlier == nil, len(earlier.FailedOn) > 0 && request.Failure != "":
 			return nil
+		case len(earlier.FailedOn) > 0: // This job may have skipped the tests that failed, or they may have failed by accident.
+			return refusedError(fmt.Errorf("commit %s changes nothing under source.paths, so its build has the code of %s, which has failed. "+
+				"If that commit is sound, publish this build with --commit %[2]s", short(request.Commit), short(earlier.Id)))
 		}
 	}
 	var publication *publish.Publication
@@ -96,24 +100,28 @@ func (a *app) publishCommit(ctx context.Context, request *api.PublishRequest, ar
 	return nil
 }
 
-// followsUnpublished reports whether the last commit that counts before an ignored one is waiting for a build. CI may build only the
-// tip of each push, and that build must then carry it.
-func (a *app) followsUnpublished(ctx context.Context, service string, seq uint64) (bool, error) {
+// unbuiltBefore returns the last commit that counts before an ignored one if that is waiting for a build, and otherwise nil. CI may build
+// only the tip of each push, and that build must then carry it.
+func (a *app) unbuiltBefore(ctx context.Context, service string, seq uint64) (*api.Commit, error) {
 	const page = 100
 	for ; seq > 0; seq -= min(seq, page) {
 		listed, err := a.client.ListCommits(ctx, &api.ListCommitsRequest{Service: service, AfterSeq: seq - min(seq, page), Limit: page})
 		if err != nil {
-			return false, err
+			return nil, err
 		} else if len(listed.Commits) == 0 || listed.Commits[0].Seq > seq {
 			break
 		}
 		for _, c := range slices.Backward(listed.Commits) {
-			if c.Seq <= seq && !c.Ignored && !c.Dropped {
-				return c.ShippedIn == "" && c.Build == "" && len(c.FailedOn) == 0, nil
+			switch {
+			case c.Seq > seq || c.Ignored || c.Dropped:
+			case c.ShippedIn == "" && c.Build == "":
+				return c, nil
+			default:
+				return nil, nil
 			}
 		}
 	}
-	return false, nil
+	return nil, nil
 }
 
 // awaitSeen returns where a commit is once the fleet knows of it, since CI may be quicker than the builders. It gives up when

@@ -196,7 +196,10 @@ func (c *checker) line(stmt *syntax.Stmt, p place) {
 		c.job(stmt, p)
 		return
 	}
-	if isTry(stmt, "break", "return") && p.tries != "" {
+	if or := binary(stmt, syntax.OrStmt); or != nil && isTry(stmt, "break", "return") && p.tries != "" {
+		c.insert(start(binary(or.X, syntax.AndStmt).Y), p.tries+"=0 && ")
+		c.insert(start(or.Y), "{ "+p.tries+"=$?; (exit $"+p.tries+") && :; } || ")
+	} else if isTry(stmt, "break", "return") && p.tries != "" {
 		and := binary(stmt, syntax.AndStmt)
 		c.statement(and.X, p.condition())
 		c.insert(start(and.Y), p.tries+"=0 && ")

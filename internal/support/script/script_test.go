@@ -488,3 +488,25 @@ func TestAnEscapeInOneEchoChangesNoOthersData(t *testing.T) {
 		}
 	}
 }
+
+func TestToSleepDoesNotDealWithTheFailureOfALastTry(t *testing.T) {
+	for text, want := range map[string]string{
+		"for c in false false; do $c && break || sleep 0; done":                             fails,
+		"for c in false false; do $c && break || { echo $?; sleep 0; }; done":               "1 1 fails",
+		"for c in false; do $c && break || (echo again && sleep 0); done":                   "again fails",
+		"f() { for c in false; do $c && return 0 || sleep 0; done; }; f":                    fails,
+		"for c in false true false; do $c && break || sleep 0; done":                        "end",
+		"for c in false true; do $c | cat && { echo got; break; } || sleep $(echo 0); done": "got end",
+		"for c in false true; do $c $(echo a) && break || sleep 0; done":                    "end",
+		"(for c in false; do $c && break || sleep 0; done) || echo without":                 "without end",
+		"f() { for c in false; do $c && return || sleep 0; done; echo other; }; f":          "other end",
+		"for c in false; do $c && break || true; sleep 0; done":                             "end",
+		"for c in 1; do [ -e /nowhere ] && break || sleep 0; done":                          "end",
+		`if [ -n "$(ls / | sh /nowhere)" ]; then exit 1; fi`:                                fails,
+		`if [ -n "$(ls /nowhere | sh -c cat)" ]; then exit 1; fi`:                           "end",
+	} {
+		if got := run(t, text+"\necho end", Build); got != want {
+			t.Errorf("%q gave %q, want %q", text, got, want)
+		}
+	}
+}

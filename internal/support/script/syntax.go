@@ -95,8 +95,23 @@ func shortIf(stmt *syntax.Stmt) *syntax.BinaryCmd {
 
 // isTry reports whether a statement is like `fetch && break`, with one of some commands at its end.
 func isTry(stmt *syntax.Stmt, jumps ...string) bool {
+	if or := binary(stmt, syntax.OrStmt); or != nil && sleeps(or.Y) { // To wait for the next try does not deal with a failure.
+		stmt = or.X
+	}
 	and := binary(stmt, syntax.AndStmt)
 	return and != nil && calls(lastOf(and.Y), jumps...) && shortIf(stmt) == nil
+}
+
+func sleeps(stmt *syntax.Stmt) bool {
+	switch cmd := stmt.Cmd.(type) {
+	case *syntax.Block:
+		return slices.ContainsFunc(cmd.Stmts, sleeps)
+	case *syntax.Subshell:
+		return slices.ContainsFunc(cmd.Stmts, sleeps)
+	case *syntax.BinaryCmd:
+		return cmd.Op == syntax.AndStmt && sleeps(cmd.Y)
+	}
+	return calls(stmt, "sleep")
 }
 
 // lastOf returns the last of some statements, looking inside braces.
@@ -432,7 +447,8 @@ func isProbe(stmt *syntax.Stmt) bool {
 	runsMore := func(member *syntax.Stmt) bool {
 		call, _ := member.Cmd.(*syntax.CallExpr)
 		isOwn := call != nil && len(call.Args) > 0 && strings.Contains(call.Args[0].Lit(), "/")
-		return (isOwn || calls(member, "xargs") && len(call.Args) > 1) && !mentions(member, lookUpCommand)
+		runsAFile := calls(member, "sh", "bash", "python", "python3", "node", "ruby", "perl", "php") && len(call.Args) > 1 && !strings.HasPrefix(spelling(call.Args[1]), "-")
+		return (isOwn || runsAFile || calls(member, "xargs") && len(call.Args) > 1) && !mentions(member, lookUpCommand)
 	}
 	discardsErrors := func(r *syntax.Redirect) bool { return r.N != nil && r.N.Value == "2" && r.Word.Lit() == "/dev/null" }
 	looksUp := calls(first, "command", "which", "type", "ls", "cat", "find", "stat", "readlink", "pgrep", "pidof", "printenv", "getent", "id", "git", "diff", "cmp", "expr", "pwd")

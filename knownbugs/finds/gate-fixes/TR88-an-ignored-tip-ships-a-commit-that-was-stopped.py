@@ -16,7 +16,7 @@ def scenario():
     write('src/NEWS', 'second\n')
     news = land('only news')
     if not CONTROL:
-        publish(news)
+        need(show('publish', 'src/app', '-s', 'web', '--commit', news)[0] in (0, 4), 'publish has failed')
     shipped = all_serve('harm', 12)
     tell(bad, news)
     return bool(shipped)

@@ -1,6 +1,9 @@
 package script
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestBugK10AFailureInEvalGoesUnseen(t *testing.T) {
 	if run(t, "eval 'false && true; true'", Build) != fails {
@@ -11,5 +14,15 @@ func TestBugK10AFailureInEvalGoesUnseen(t *testing.T) {
 func TestBugCN151TestsThatCrashBeforeTheirReportIsReadPass(t *testing.T) {
 	if run(t, "tests() { return 139; }; if tests -o log && grep FAILED log; then exit 1; fi", Build) != fails {
 		t.Error("it passes")
+	}
+}
+
+func TestBugCN180ACheckThatCrashesPassesForAnAnswer(t *testing.T) {
+	for _, text := range []string{
+		`if check | grep FAILED; then failed=1; fi; [ -z "${failed-}" ]`, `while [ -n "$(check)" ]; do sleep 1; done`, "check && echo ok\nrc=$?\necho $rc",
+	} {
+		if got := run(t, "check() { return 139; }\n"+text, Build); !strings.HasSuffix(got, fails) {
+			t.Errorf("%q passes", text)
+		}
 	}
 }

@@ -1,0 +1,27 @@
+package fleet
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// A service's file may change while a builder is at work, so each report names the settings that it rests on. Builders and controllers
+// of different versions must agree on these digests.
+
+// CommandsDigest names the settings that decide what a commit's build is, and whether it passes.
+func CommandsDigest(src *api.Source) string {
+	return digestOfTexts([]string{src.GetBuildCommand(), src.GetVerifyCommand(), src.GetOutput()})
+}
+
+// ReadingDigest names the settings that decide which commits a builder reports, and what it says of them.
+func ReadingDigest(src *api.Source) string {
+	return digestOfTexts([]string{src.GetRepository(), src.GetBranch()}, src.GetPaths(), src.GetInOrder())
+}
+
+func digestOfTexts(lists ...[]string) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%+q", lists))
+	return hex.EncodeToString(sum[:12])
+}
