@@ -8,7 +8,6 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | OP60 | The home of root does not count as data, nor does any under an agent that is not root. |
 | OP71 | Files that root restores are not handed over in an absolute folder of a `run.user`, or if none is among a folder's first 1,000. |
 | K1 | systemd still forces a reboot after 30 minutes. |
-| K9 | A dropped tip that was never live returns if every builder sees it for 30 s. |
 | K11 | A command that breaks with an exit status from 2 to 125 counts as having no data. |
 | K17 | A command, or a rule whose name shows no range, may look back for over 15 minutes. |
 | K18 | A binary client that names waves must state its bake. |
