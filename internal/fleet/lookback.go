@@ -25,6 +25,9 @@ var recordingRule, stringsAndRanges = regexp.MustCompile(`\w:\w`), regexp.MustCo
 // SelectsByBuild reports whether a comparison tells builds apart by their labels, and not by the hosts that run them now.
 func SelectsByBuild(c *api.Comparison) bool { return hasVariable(c.Query, "build") }
 
+// SelectsByHosts reports whether a comparison's query names the hosts that it is about.
+func SelectsByHosts(c *api.Comparison) bool { return hasVariable(c.Query, "hosts") }
+
 // LooksBack returns how far into the past a comparison sees, besides $window. A command does not show that, and nor does a series that
 // a recording rule may have made.
 func LooksBack(c *api.Comparison) time.Duration {

@@ -23,7 +23,8 @@ type Wanted struct {
 
 func (w *walk) planRound(e *Entry) {
 	t := e.Trial
-	if e.roundUrgency = w.urgencyOfRound(e); t.GetOpen() != nil || w.Outage || w.belowFloor(e.Commit) && !e.Out {
+	mustNotRun := w.belowFloor(e.Commit) && !e.Out && e.OnHosts() // To build such a tree harms nobody.
+	if e.roundUrgency = w.urgencyOfRound(e); t.GetOpen() != nil || w.Outage || mustNotRun {
 		return
 	}
 	if e.Fixed && (e.Named || t.GetLast().GetNumber() >= roundsOnceFixed || t.GetLast().GetOutcome() == api.Round_OUTCOME_VOID) {

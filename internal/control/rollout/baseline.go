@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -16,8 +18,17 @@ import (
 // after a failure against an old one the stage pauses until it can have a fresh one.
 
 // baseline is the rollout's beginning, unless it closely follows rollouts that went badly. Then it is the beginning of the first of those.
+// If its first wave has waited until those no longer show, it is the opening of that.
 func baseline(svc *state.Service, of *api.Rollout) *api.Stamp {
-	began := of.Accepted
+	began := baselineFrom(svc, of, of.Accepted)
+	if began != of.Accepted && len(of.Waves) > 0 && baselineFrom(svc, of, of.Waves[0].Opened) == of.Waves[0].Opened {
+		return of.Waves[0].Opened
+	}
+	return began
+}
+
+// baselineFrom returns the moment that it is given, unless a rollout that went badly may still have shown then.
+func baselineFrom(svc *state.Service, of *api.Rollout, began *api.Stamp) *api.Stamp {
 	if of.Previous == nil {
 		return began // There is nothing to compare with.
 	}
@@ -34,6 +45,21 @@ func baseline(svc *state.Service, of *api.Rollout) *api.Stamp {
 		}
 	}
 	return began
+}
+
+// comparesWithThePast reports whether a comparison can see no old hosts. The last wave has none, and a query that goes only by $build
+// cannot tell them from those that run the same build under new settings.
+func (p *progress) comparesWithThePast(c *api.Comparison) bool {
+	blind := p.Release.Build == p.Previous.GetBuild() && c.MaxRatio != nil && fleet.SelectsByBuild(c) && !fleet.SelectsByHosts(c)
+	return blind || state.InLastWave(p.Rollout)
+}
+
+// cohortAtBaseline samples some hosts as they were then. The wall clock that gave the baseline may have been another leader's, or have
+// been set since, and fleet time may have stood still. So it takes the earlier of the two answers, which cannot show the new release.
+func (p *progress) cohortAtBaseline(hosts *roaring.Bitmap) Cohort {
+	old, at := p.cohort(p.Previous, hosts), baseline(p.svc, p.Rollout)
+	old.AsOfUnixMs = min(at.WallUnixMs, p.stamp.WallUnixMs-(p.stamp.FleetMs-at.FleetMs))
+	return old
 }
 
 // leftHostsAt is the fleet time at which an ended rollout's hosts were told to go back.
@@ -131,7 +157,7 @@ func (t *term) pauseForBaseline(svc *state.Service, stage int) wait {
 func (p *progress) outageMayExplainComparison() bool {
 	// An early wave tends to take the same hosts as the one before it, and so inherits its marks.
 	marked := !hasFreshBaseline(p.svc, p.Rollout) && slices.ContainsFunc(p.Policy.Comparisons, seesEarlierBuilds)
-	hasControl := !state.InLastWave(p.Rollout) && !p.limits.mayBeBrokenBeside() && !marked
+	hasControl := !state.InLastWave(p.Rollout) && !slices.ContainsFunc(p.policy.Comparisons, p.comparesWithThePast) && !p.limits.mayBeBrokenBeside() && !marked
 	return p.isSparedAsFirst() || !hasControl && !(p.followsPause() && p.limits.keptAlone())
 }
 

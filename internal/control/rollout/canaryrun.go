@@ -348,7 +348,7 @@ func (c *canaryRound) analysesDue(svc *state.Service, r *canaryRun) []*Analysis 
 	if len(r.comparisons) == 0 || ends == 0 || r.failedAt != 0 || r.failedComparison() != "" {
 		return nil
 	}
-	return r.dueAnalyses(0, ends-fleet.Millis(r.policy.BakeMs), ends, func() Cohort { return c.cohortToCompare(svc) })
+	return r.dueAnalyses(0, ends-fleet.Millis(r.policy.BakeMs), ends, func(*api.Comparison) Cohort { return c.cohortToCompare(svc) })
 }
 
 // cohortToCompare returns the hosts that the round's runs are compared with. In a trial those are the control's, so the control itself can fail

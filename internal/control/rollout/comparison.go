@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
@@ -72,6 +73,7 @@ type comparisonState struct {
 	answered  *Analysis // the latest that has been answered
 	finding   Finding   // the answer to it
 	badInARow int       // a Missing result neither adds to this nor resets it
+	hadData   bool
 	wasBad    bool
 	// lastWasBad is about the latest result that was not Missing, which may be an earlier leader's.
 	lastWasBad bool
@@ -79,7 +81,7 @@ type comparisonState struct {
 
 func (c *comparisonState) record(analysis *Analysis, f Finding) {
 	c.running = nil
-	c.answered, c.finding = analysis, f
+	c.answered, c.finding, c.hadData = analysis, f, c.hadData || f.Result != Missing
 	switch f.Result {
 	case Bad:
 		c.badInARow++
@@ -90,7 +92,7 @@ func (c *comparisonState) record(analysis *Analysis, f Finding) {
 }
 
 // dueAnalyses returns the analyses to start now. Each comparison runs at its interval during a bake, and when the bake ends.
-func (b *bake) dueAnalyses(wave int, bakeBegan, bakeEnds time.Duration, control func() Cohort) (due []*Analysis) {
+func (b *bake) dueAnalyses(wave int, bakeBegan, bakeEnds time.Duration, control func(*api.Comparison) Cohort) (due []*Analysis) {
 	for i, spec := range b.policy.Comparisons {
 		c := &b.comparisons[i]
 		lastAsked := bakeBegan - 1
@@ -104,7 +106,7 @@ func (b *bake) dueAnalyses(wave int, bakeBegan, bakeEnds time.Duration, control 
 		if c.running == nil && b.now() >= next {
 			c.running = &Analysis{
 				Comparison: spec, Service: b.service, Rollout: b.release.Rollout, Wave: wave, Window: b.now() - bakeBegan,
-				New: b.cohort(b.release, b.healthy), Old: control(), owner: c, asked: b.now(),
+				New: b.cohort(b.release, b.healthy), Old: control(spec), owner: c, asked: b.now(),
 			}
 			due = append(due, c.running)
 		}
@@ -155,6 +157,27 @@ func (b *bake) findings() (findings []string) {
 		findings = append(findings, "traffic: "+verdict)
 	}
 	return findings
+}
+
+// takeMendedComparisons replaces a comparison that the rollout waits for in vain, if the service's file has another of that name by now.
+// One that has data stays as it was when the rollout was accepted, since the new one may be meant for the next build.
+func (p *progress) takeMendedComparisons() {
+	for i, spec := range p.policy.Comparisons {
+		c, stated := &p.comparisons[i], p.svc.Spec.Policy.GetComparisons()
+		j := slices.IndexFunc(stated, func(other *api.Comparison) bool { return other.Name == spec.Name })
+		waits := c.answered != nil && c.running == nil && c.finding.Result == Missing && !c.hadData && !c.lastWasBad && !spec.PassIfMissing
+		if j < 0 || !waits || proto.Equal(spec, stated[j]) {
+			continue
+		}
+		p.policy, *c = fleet.ShallowCopy(p.policy), comparisonState{}
+		p.policy.Comparisons = slices.Clone(p.policy.Comparisons)
+		p.policy.Comparisons[i] = stated[j]
+		for _, check := range p.limits {
+			if check.index == i {
+				check.limit = withoutRatio(stated[j])
+			}
+		}
+	}
 }
 
 // recordedAsBad returns the comparisons whose last result was bad, by the replicated state.

@@ -32,6 +32,11 @@ type evidence struct {
 	// flaky are the hosts on which the stable release has kept failing lately.
 	flaky *roaring.Bitmap
 
+	// waves is how many had been opened at the last look. triedEarlier are the hosts that had tried the release when the last of those opened.
+	// It is nil if this leader has not seen that.
+	waves        int
+	triedEarlier *roaring.Bitmap
+
 	// healthyBefore were healthy before the release started anywhere. Those that have not been assigned the release are its control.
 	healthyBefore *roaring.Bitmap
 	// These say how the stable release had fared on each host in heardFrom: by its last report before the release started anywhere,
@@ -52,6 +57,10 @@ func newEvidence() evidence {
 // gatherEvidence adds what the hosts report now to what they have reported earlier in this rollout.
 func (p *progress) gatherEvidence() {
 	e := &p.evidence
+	if len(p.Waves) != e.waves && fleet.Millis(state.OpenWave(p.Rollout).Opened.FleetMs) > p.began {
+		e.triedEarlier = p.tried
+	}
+	e.waves = len(p.Waves)
 	p.tried = roaring.And(p.assigned, roaring.FastOr(p.tried, p.healthy, p.failed))
 	p.gather(e.gaveUp, api.Fact_KIND_GAVE_UP)
 	e.gaveUp.And(p.failed) // No honest host gives up without having failed.
@@ -113,6 +122,13 @@ func (p *progress) noteStanding(hosts, keepFailing *roaring.Bitmap) {
 // as its second look, since it may have less traffic.
 func (p *progress) failedOnlyUnderTraffic() bool {
 	return !p.evidence.wellWithoutTraffic.IsEmpty() && count(p.failed) >= min(2, int(p.HostCount))
+}
+
+// failedWithinAWave reports whether the release has failed, and only on hosts that have not been through a bake with it.
+func (p *progress) failedWithinAWave() bool {
+	ends, baking := state.BakedAt(p.Rollout)
+	earlier := p.evidence.triedEarlier
+	return earlier != nil && !p.accusers().IsEmpty() && !p.failed.Intersects(earlier) && (!baking || p.now() < ends)
 }
 
 // lastFailedOnlyUnderTraffic reports whether the stage's last rollout has stalled for that reason, with this build or with commits that

@@ -455,3 +455,31 @@ func TestWhereSaysThatARevertWaitsForAnEarlierHold(t *testing.T) {
 	w.free("early")
 	w.wantInTheEnd("early sound", "bad")
 }
+
+func TestACommitFromBeforeAThawIsTriedIfItDoesNotBuild(t *testing.T) {
+	for _, isOutage := range []bool{false, true} {
+		t.Run(fmt.Sprint(isOutage), func(t *testing.T) {
+			w := newWorld(t)
+			w.merge("fault")
+			w.wantLive("fault", time.Minute)
+			w.order(rollbackOrder())
+			w.wantLive("", time.Minute)
+			w.runFor(10 * time.Second)
+			lasts := w.until(20 * time.Second)
+			w.failsToBuild = func(t tree) bool { return isOutage && lasts() || !isOutage && t.has("fix") }
+			w.watch = func() {
+				if slices.ContainsFunc(w.hosts, func(h *host) bool { t := w.trees[h.serving.GetBuild()]; return t.has("fault") && !t.has("more") }) {
+					t.Fatal("a host runs a tree from before the thaw")
+				}
+			}
+			w.merge("fix more")
+			w.runFor(30 * time.Second)
+			w.Must(thawOrder())
+			if isOutage {
+				w.wantLive("fault fix more", 3*time.Minute)
+			} else if w.wantInTheEnd("", ""); w.whereIs("fix").Stage != "failed" {
+				t.Errorf("the commit that breaks the build is %v", w.whereIs("fix"))
+			}
+		})
+	}
+}

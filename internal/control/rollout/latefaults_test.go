@@ -1,6 +1,7 @@
 package rollout_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -58,4 +59,24 @@ func TestLongRunsDoNotMakeAFixLate(t *testing.T) {
 	w.failsWhen(func(tree) bool { return false })
 	w.merge("fix")
 	w.wantLive("bad fix", 25*time.Minute)
+}
+
+func TestAFailedStartInALateWaveCallsForNoLongRuns(t *testing.T) {
+	w := newWorld(t)
+	w.applyChange(func(s *api.Service) { s.Policy.WavesPercent, s.Policy.BakeMs = []float64{10, 30, 100}, 30_000 })
+	var first *host
+	w.failsOn = func(h *host, t tree) bool {
+		if !t.hasBad() || w.isCanary(h) {
+			return false
+		}
+		first = cmp.Or(first, h)
+		return h != first
+	}
+	w.merge("bad")
+	w.runUntil("its bar", func() bool { return len(w.Svc().Bars) > 0 })
+	w.failsWhen(func(tree) bool { return false })
+	w.merge("fix")
+	if w.runFor(50 * time.Second); w.Svc().Running().GetRelease().GetCommit() != "fix" {
+		t.Errorf("a bake after its merge, the fix waits for %s", w.waitingFor())
+	}
 }

@@ -33,15 +33,19 @@ type limitChecks []*limitCheck
 func newLimitChecks(policy *api.Policy, stable *api.Rollout) (checks limitChecks) {
 	for i, spec := range policy.Comparisons {
 		if spec.Max != nil || len(spec.Command) > 0 {
-			limit := fleet.ShallowCopy(spec)
-			limit.MaxRatio = nil
 			hadData := slices.ContainsFunc(stable.GetPolicy().GetComparisons(), func(passed *api.Comparison) bool {
 				return slices.Equal(passed.Command, spec.Command) && passed.Query == spec.Query && !passed.PassIfMissing
 			})
-			checks = append(checks, &limitCheck{index: i, limit: limit, hadData: hadData})
+			checks = append(checks, &limitCheck{index: i, limit: withoutRatio(spec), hadData: hadData})
 		}
 	}
 	return checks
+}
+
+func withoutRatio(spec *api.Comparison) *api.Comparison {
+	limit := fleet.ShallowCopy(spec)
+	limit.MaxRatio = nil
+	return limit
 }
 
 // mayBeBrokenBeside reports whether the old hosts have broken a limit during the rollout, or have failed to show that they keep it.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -53,14 +54,16 @@ type progress struct {
 	// excusedAt is when the rollout last took a step, or waited for something that ends by itself.
 	excusedAt time.Duration
 
-	openWave    waveProgress
-	best        bestProgress
-	firstHost   firstHost
-	control     controlHistory
-	limits      limitChecks
-	earlyBake   earlyBake
-	attestation *attestation
-	accusation  accusation
+	openWave  waveProgress
+	best      bestProgress
+	firstHost firstHost
+	control   controlHistory
+	limits    limitChecks
+	// baselineChecks has one for each of the policy's comparisons.
+	baselineChecks []comparisonState
+	earlyBake      earlyBake
+	attestation    *attestation
+	accusation     accusation
 
 	// failure is the command that will roll the rollout back, once the permits for its release have expired.
 	failure *api.Command
@@ -75,6 +78,7 @@ func newProgress(t *term, svc *state.Service, r *api.Rollout) *progress {
 		firstHost:  firstHost{startedAt: map[uint32]time.Duration{}, lastFailure: map[uint32]time.Duration{}},
 		accusation: accusation{startedAt: map[string]*roaring.Bitmap{}},
 	}
+	p.baselineChecks = make([]comparisonState, len(p.comparisons))
 	if r.Previous != nil {
 		p.limits = newLimitChecks(p.policy, svc.Rollout(r.Previous.Rollout))
 	}
@@ -100,6 +104,7 @@ func (p *progress) observe(svc *state.Service) {
 	p.failures = p.reports.failures(p.Service, p.Id)
 	p.fetched = p.fetched || count(p.holding) >= state.Needed(p.Rollout)
 
+	p.takeMendedComparisons()
 	p.gatherEvidence()
 	p.noteCopies()
 	p.noteWitnesses()
@@ -130,7 +135,7 @@ func (p *progress) decide(waitingFor string) decision {
 	if ends, baking := state.BakedAt(p.Rollout); baking && p.failedComparison() == "" {
 		d.analyses = p.dueAnalyses(len(p.Waves), fleet.Millis(state.OpenWave(p.Rollout).Reached.FleetMs), ends, p.oldCohort)
 	}
-	d.analyses = append(d.analyses, p.dueLimitChecks()...)
+	d.analyses = slices.Concat(d.analyses, p.dueLimitChecks(), p.dueBaselineChecks())
 	if d.wait.what != "" && d.wait.ends == 0 {
 		d.wait.ends = state.GiveUpAt(p.Rollout)
 	} else {
@@ -149,15 +154,13 @@ func (p *progress) stuckSince() time.Duration {
 	return moved
 }
 
-// oldCohort samples the hosts that have not switched. In the last wave there are none, so it samples the switched hosts
+// oldCohort samples the hosts that have not switched. Where a comparison can see none, it samples the switched hosts
 // as they were before the rollout.
-func (p *progress) oldCohort() Cohort {
-	if !state.InLastWave(p.Rollout) {
+func (p *progress) oldCohort(c *api.Comparison) Cohort {
+	if !p.comparesWithThePast(c) {
 		return p.cohort(p.Previous, p.oldHosts())
 	}
-	old := p.cohort(p.Previous, p.healthy)
-	old.AsOfUnixMs = baseline(p.svc, p.Rollout).WallUnixMs
-	return old
+	return p.cohortAtBaseline(p.healthy)
 }
 
 func (p *progress) oldHosts() *roaring.Bitmap { return roaring.AndNot(p.present, p.assigned) }
@@ -190,6 +193,7 @@ func (p *progress) checkForFailure(waitingFor string) {
 		p.fail(api.Cause_CAUSE_STALLED, reason+", but most hosts have given up on the stable build too")
 	} else if reason != "" {
 		p.fail(api.Cause_CAUSE_VERDICT, reason)
+		p.failure.GetFail().FailedWithinAWave = p.failedWithinAWave()
 	} else if p.awaitsProofs() {
 		return
 	} else if reason := cmp.Or(p.checkedComparison(), p.traffic.whyBad()); reason != "" && len(p.Waves) > 0 {

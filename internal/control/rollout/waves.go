@@ -81,6 +81,9 @@ func (p *progress) openNextWave() decision {
 	if slices.ContainsFunc(p.limits, p.awaitsCheckAlone) {
 		return decision{wait: waitf("the comparisons of the stable build to show whether there is an outage")}
 	}
+	if held := p.waitForBaselineData(); held.what != "" {
+		return decision{wait: held}
+	}
 	wave := len(p.Waves)
 	if wave == len(p.Policy.WavesPercent)-1 {
 		return decision{command: p.openWaveCommand(wave, roaring.New())}

@@ -313,6 +313,19 @@ func (svc *Service) rebuildOutdated() {
 	}
 }
 
+// forgetSpareBuilds takes away what former commands have built of a commit, where rebuildOutdated would not. A commit that has shipped may
+// yet carry one that was held, in a tree that was built long ago.
+func (svc *Service) forgetSpareBuilds(e *judge.Entry) {
+	carriesReturning := e.Waits && e.ShippedIn != ""
+	e.Results = slices.DeleteFunc(slices.Clone(e.Results), func(result *api.BuildResult) bool {
+		setOut := slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Release.Build == result.Build })
+		return !setOut && (carriesReturning || !slices.Equal(result.Without, e.Lacks))
+	})
+	if carriesReturning {
+		svc.requeue(e.Commit)
+	}
+}
+
 // sourceChanged forgets the failures of the waiting commits, which may have been the fault of the old build settings. With other
 // paths, the commits that have been ignored since the last build may matter after all.
 func (s *State) sourceChanged(svc *Service, next *api.Source) {
@@ -328,12 +341,16 @@ func (s *State) sourceChanged(svc *Service, next *api.Source) {
 	if next.GetBuildCommand() == "" {
 		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs) // No builder could show that any more.
 	}
+	newCommands := next.GetBuildCommand() != "" && fleet.CommandsDigest(svc.Spec.Source) != fleet.CommandsDigest(next)
 	for _, e := range svc.line {
+		if newCommands {
+			svc.forgetSpareBuilds(e)
+		}
 		switch {
 		case !e.Waits || next.GetBuildCommand() == "":
 		case svc.worthRebuilding(e.Commit):
 			svc.startAfresh(e.Commit)
-		case fleet.CommandsDigest(svc.Spec.Source) != fleet.CommandsDigest(next):
+		case newCommands:
 			e.Commit.BuiltOtherwise = true
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// A fault that outlasts a bake passes the canaries, and fails one rollout after another. So once a rollout has failed after its first
-// wave, a tree that may have its fault must pass a long run. The usual search and trial follow. See journal/thirty-minutes.md.
+// A fault that outlasts a bake passes the canaries, and fails one rollout after another. So once a rollout has failed on hosts that
+// had been through a bake, a tree that may have its fault must pass a long run. The usual search and trial follow. See journal/thirty-minutes.md.
 
 // maxLongBakes limits a long bake, in ordinary ones. A rollout may have been paused, or slow for other reasons.
 const maxLongBakes = 8
@@ -43,7 +43,7 @@ func (svc *Service) findLateFault() (fault lateFault) {
 	}
 	usual := svc.Spec.Policy.GetBakeMs()
 	for _, r := range svc.Rollouts {
-		if r.ToSeq <= svc.ShippedSeq || r.StageIndex > 0 || len(r.Waves) < 2 || r.Waves[0].Reached == nil ||
+		if r.ToSeq <= svc.ShippedSeq || r.StageIndex > 0 || len(r.Waves) < 2 || r.Waves[0].Reached == nil || r.Ending.GetFailedWithinAWave() ||
 			r.Ending.GetCause() != api.Cause_CAUSE_VERDICT || svc.Barred(r.Release.Build) == nil || svc.Commit(r.ToSeq).GetDropped() {
 			continue
 		}

@@ -45,3 +45,25 @@ func TestCommitsThatWereReadUnderFormerSettingsAreRefused(t *testing.T) {
 		l.Must(report())
 	}
 }
+
+func TestAFreedCommitShipsInNoBuildOfFormerCommands(t *testing.T) {
+	for _, freedFirst := range []bool{false, true} {
+		l := reverting(t, 10)
+		shipByTrain(l, "sound")
+		l.Merge("feature", "later")
+		l.Built("later")
+		l.Must(holdOrder("feature"))
+		l.Finish("builder-a", &api.FinishCommitRequest{Commit: "later", Build: l.Publish("later alone")})
+		shipByTrain(l, "later")
+		if freedFirst {
+			l.Must(freeOrder("feature"))
+		}
+		changeSource(l, func(s *api.Service) { s.Source.VerifyCommand = "./tests" })
+		if !freedFirst {
+			l.Must(freeOrder("feature"))
+		}
+		if c := l.Svc().CommitByID("later"); len(c.Without) > 0 || c.Build != "" || !l.Svc().MayBuild(c) {
+			t.Errorf("with freedFirst=%t, the commit that is to carry it is %v", freedFirst, c)
+		}
+	}
+}

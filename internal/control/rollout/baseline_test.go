@@ -1,0 +1,98 @@
+package rollout_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+func neverHigh(*rig, *host) bool { return false }
+
+// The commit that is rolled back has been live for two hours.
+func TestAfterARollbackTheFirstWaveWaitsOnlyIfTheBaselineHasNoData(t *testing.T) {
+	for kept, within := range map[time.Duration]time.Duration{time.Hour: 7 * time.Minute, 24 * time.Hour: time.Minute} {
+		r := newGaugeRig(t, byRatio, 20*time.Second, neverHigh)
+		r.land("bad")
+		r.untilShipped("bad")
+		r.runFor(time.Minute)
+		r.Time += 2 * time.Hour
+		r.runFor(time.Minute)
+		r.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: r.Svc().Latest().Id}}})
+		r.runUntil("the withdrawal", func() bool { return r.Svc().Stable().Commit == "c1" })
+		left := r.Stamp().WallUnixMs
+		r.compare = func(q *rollout.Analysis) rollout.Finding {
+			if since := fleet.Millis(q.Old.AsOfUnixMs - left); q.Old.AsOfUnixMs != 0 && since > -2*time.Hour && since < 4*time.Minute {
+				t.Errorf("it is compared with %v after the rollback", since)
+			} else if q.Old.AsOfUnixMs != 0 && -since > kept {
+				return rollout.Finding{OnlyOldIsMissing: true}
+			}
+			return rollout.Finding{Result: rollout.Good}
+		}
+		r.Merge("fix")
+		r.Must(thawOrder())
+		byHand := r.ship("by hand")
+		if r.runFor(within); r.Svc().Rollout(byHand.Id).Ending.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+			t.Errorf("with data of %v, it is waiting for %s", kept, r.waitingFor())
+		}
+	}
+}
+
+func TestAWallClockThatIsSetBackDoesNotMoveTheBaselineIntoTheRollout(t *testing.T) {
+	r := newGaugeRig(t, byRatio, 20*time.Second, neverHigh)
+	r.WallOffset = time.Hour
+	accepted, asked := r.Time, false
+	v2 := r.ship("v2")
+	r.WallOffset = 0
+	r.compare = func(q *rollout.Analysis) rollout.Finding {
+		if ago := fleet.Millis(r.Stamp().WallUnixMs - q.Old.AsOfUnixMs); q.Old.AsOfUnixMs != 0 {
+			if asked = true; (ago - (r.Time - accepted)).Abs() > 2*time.Second {
+				t.Fatalf("%v into the rollout it is compared with %v ago", r.Time-accepted, ago)
+			}
+		}
+		return rollout.Finding{Result: rollout.Good}
+	}
+	if wantSuccess(t, r.ending(v2)); !asked {
+		t.Error("it was not compared with the past")
+	}
+}
+
+func TestARolloutTakesAMendedQueryOnlyIfItsOwnHasNoData(t *testing.T) {
+	for _, accepted := range []string{"misspelt", "sound"} {
+		r := newGaugeRig(t, byRatio, 20*time.Second, neverHigh)
+		r.compare = func(q *rollout.Analysis) rollout.Finding {
+			if q.Query == "$hosts sound" {
+				return rollout.Finding{Result: rollout.Good}
+			}
+			return rollout.Finding{}
+		}
+		r.applyChange(func(s *api.Service) { s.Policy.Comparisons[0].Query = "$hosts " + accepted })
+		v2 := r.ship("v2")
+		r.runFor(30 * time.Second)
+		r.applyChange(func(s *api.Service) {
+			s.Policy.Comparisons[0].Query = "$hosts " + map[string]string{"misspelt": "sound", "sound": "of the next build"}[accepted]
+		})
+		if r.runFor(2 * time.Minute); r.Svc().Rollout(v2.Id).Ending.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+			t.Errorf("a rollout that began with the query %q is waiting for %s", accepted, r.waitingFor())
+		}
+	}
+}
+
+func TestAQueryByBuildDoesNotCompareNewSettingsWithThemselves(t *testing.T) {
+	byBuild := fleet.ShallowCopy(byRatio)
+	byBuild.Query = "errors{build='$build'}[$window]"
+	r := newGaugeRig(t, byBuild, 20*time.Second, neverHigh)
+	r.compare = func(q *rollout.Analysis) rollout.Finding {
+		if q.New.Build == q.Old.Build && q.Old.AsOfUnixMs == 0 {
+			return rollout.Finding{Result: rollout.Good}
+		}
+		return rollout.Finding{Result: rollout.Bad}
+	}
+	r.applyChange(func(s *api.Service) { s.Run.Env = map[string]string{"MODE": "bad"} })
+	again := r.ship("c1")
+	if ending := r.ending(again); len(r.Svc().Rollout(again.Id).Waves) != 1 || !ending.WorseWithoutControl {
+		t.Errorf("it ended as %v", r.Svc().Rollout(again.Id))
+	}
+}
