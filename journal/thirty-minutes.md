@@ -31,7 +31,7 @@ Probes begin only when builds take two minutes, 24 commits come in that time, th
 `corvane-day` has one that shows after 70 s, with a bake of 40. Every tree passed the canaries, each rollout failed in its second wave, and nothing was held until the author's fix.
 
 - A probe runs for two bakes, since no train waits for it. If it fails after its start, trees with its commit must pass a run that is half as long again as that took. In `corvane-day` no counted host then runs the fault.
-- If a rollout does fail after its first wave, waiting trees must pass a run as long as that took, up to eight bakes, and [as far as a fix has time for](bugs/TR108-long-runs-made-a-fix-late.md). The suspect's rounds stay long, or the next would free it.
+- If a rollout does fail on hosts that have been through a bake, waiting trees must pass a run as long as that took, up to eight bakes, and [as far as a fix has time for](bugs/TR108-long-runs-made-a-fix-late.md). The suspect's rounds stay long, or the next would free it.
 - If the fault is in that rollout's newest commit, whose build is barred, a later tree's failure makes it the suspect, and its rounds are made on a later tree.
 
 An ordinary pass does not make up for a long run's failure, and is not the "had passed before" that begins an incident.

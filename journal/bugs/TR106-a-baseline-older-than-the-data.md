@@ -22,3 +22,10 @@ Such a fix sets out five minutes after the rollback, or after `looks_back`.
 ## Test
 
 `TestAFixIsNotComparedWithATimeOfWhichNoDataIsLeft`.
+
+## Later
+
+A day was a guess at how long data is kept. Now any rollout that closely follows a rollback asks Prometheus for its baseline before the first wave. Only if there is none does that wave wait, until the stable build has run alone,
+and its opening is then the baseline: `TestAfterARollbackTheFirstWaveWaitsOnlyIfTheBaselineHasNoData`. That costs two queries. To wait without asking would have delayed every fix that is shipped by hand.
+
+A command does not say which side lacks data, and a `deadline` that is shorter than the wait runs out first, though no host has then been touched. The tester's script has such a deadline. See `knownbugs/TR106`.

@@ -17,3 +17,8 @@ Three of them must fit into 25 minutes, beside a build and the waves' bakes. A s
 ## Test
 
 `TestLongRunsDoNotMakeAFixLate` in internal/control/rollout.
+
+## The cause
+
+That bounded the harm, but any verdict after the first wave still passed for a late fault. The leader now notes if the hosts that failed had all joined in the open wave, and had not been through its bake. Such an ending calls for no
+long runs: `TestAFailedStartInALateWaveCallsForNoLongRuns`. A leader that has not seen that wave open cannot tell, and asks for them as before.

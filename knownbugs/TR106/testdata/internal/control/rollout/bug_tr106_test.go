@@ -11,7 +11,7 @@ import (
 
 // The monitoring keeps its data for a day, and the commit that is rolled back has been live for two.
 func TestBugTR106ABuildShippedByHandIsComparedWithATimeOfWhichNoDataIsLeft(t *testing.T) {
-	r := newGaugeRig(t, byRatio, 20*time.Second, func(*rig, *host) bool { return false })
+	r := newGaugeRig(t, byCommand, 20*time.Second, func(*rig, *host) bool { return false })
 	r.compare = func(q *rollout.Analysis) rollout.Finding {
 		if q.Old.AsOfUnixMs != 0 && fleet.Millis(r.Stamp().WallUnixMs-q.Old.AsOfUnixMs) > 24*time.Hour {
 			return rollout.Finding{}
