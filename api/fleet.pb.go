@@ -4321,7 +4321,9 @@ type Stops struct {
 	// The running rollout is paused.
 	Paused bool `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
 	// The sequences of the releases that wait at the gate of a stage in which they have been aborted.
-	Aborted       []uint64 `protobuf:"varint,3,rep,packed,name=aborted,proto3" json:"aborted,omitempty"`
+	Aborted []uint64 `protobuf:"varint,3,rep,packed,name=aborted,proto3" json:"aborted,omitempty"`
+	// After a rollback, an abort or a force push, some commits that have yet to ship may not ship without later ones.
+	Floor         bool `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4375,6 +4377,13 @@ func (x *Stops) GetAborted() []uint64 {
 		return x.Aborted
 	}
 	return nil
+}
+
+func (x *Stops) GetFloor() bool {
+	if x != nil {
+		return x.Floor
+	}
+	return false
 }
 
 // Tells a set of hosts which release to run. Policies such as waves produce assignments; hosts and relays only follow them.
@@ -7446,11 +7455,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\x13running_comparisons\x18\x8d. \x01(\fR\x12runningComparisons\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Q\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
 	"\x05Stops\x12\x16\n" +
 	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x18\n" +
-	"\aaborted\x18\x03 \x03(\x04R\aaborted\"\x92\x03\n" +
+	"\aaborted\x18\x03 \x03(\x04R\aaborted\x12\x14\n" +
+	"\x05floor\x18\x04 \x01(\bR\x05floor\"\x92\x03\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12\x1b\n" +

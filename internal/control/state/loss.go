@@ -117,7 +117,7 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 	}
 	s.recallLost(svc, last, cmd.Decided)
 	if last != nil {
-		svc.startFloorAfterLoss(barred != "")
+		svc.startFloorAfterLoss(last, barred != "")
 	}
 	svc.Loss = nil
 	if cmd.LastGoal == nil && svc.Stable() == nil {
@@ -144,7 +144,7 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 
 // startFloorAfterLoss keeps the train from going through the commits that shipped meanwhile, which look new. Unless a build has been rolled
 // back, that says nothing against the releases at the gates.
-func (svc *Service) startFloorAfterLoss(rolledBack bool) {
+func (svc *Service) startFloorAfterLoss(last *api.Goal, rolledBack bool) {
 	var sound []*api.WaitingRelease
 	for i, gate := range svc.Stages {
 		for _, w := range gate.Waiting {
@@ -153,10 +153,21 @@ func (svc *Service) startFloorAfterLoss(rolledBack bool) {
 			}
 		}
 	}
-	svc.startFloor()
+	hadNoFloor := len(last.RecentSuccesses) > 0 && !last.Stops.GetFloor() // A goal of version 0.3.0 has neither field.
+	if kept := svc.CommitByID(svc.newestRelease().GetCommit()); hadNoFloor && !rolledBack && kept != nil && !kept.Dropped && isOnHosts(last, kept) {
+		svc.FloorSeq = max(svc.FloorSeq, kept.Seq) // The later ones are new indeed, and the head is no more likely a fix than any.
+	} else {
+		svc.startFloor()
+	}
 	for _, w := range sound {
 		w.PassesFloor = true
 	}
+}
+
+// isOnHosts reports whether a commit is that of the newest release in the last goal, and so not an operator's other choice.
+func isOnHosts(last *api.Goal, c *api.Commit) bool {
+	first := stagesIn(last)[0]
+	return cmp.Or(first.wave.GetRelease(), first.stable).GetCommit() == c.Id
 }
 
 // lostHold returns a commit that the newest release leaves out for a reason that the record lacks, or is empty.

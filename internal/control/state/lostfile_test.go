@@ -73,3 +73,28 @@ func TestASecretThatIsSetBeforeKeepIsNewerThanAllThatHostsHave(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterKeepACommitMayShipWithoutTheHeadUnlessAFloorWasLost(t *testing.T) {
+	id := func(word string) string { return BuildID(word)[:40] }
+	for _, aborted := range []bool{false, true} {
+		l := New(t, 1, nil)
+		shipCommit(l, "base")
+		last := restoredAfter(l, func() {
+			shipCommit(l, "live")
+			if aborted {
+				l.Merge(id("next"))
+				l.Built(id("next"))
+				next := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: l.Svc().CommitByID(id("next")).Seq, Because: "it is the newest"}}}).Rollout
+				l.Must(open(next, 0))
+				l.Must(abortOrder(next))
+				l.Merge(id("head"))
+				thawIfFrozen(l)
+			}
+		})
+		l.Merge(id("live"), id("next"), id("head"))
+		kept(l, last)
+		if held := l.Svc().BelowFloor(l.Svc().CommitByID(id("next"))); held != aborted {
+			t.Errorf("aborted before the restore: %t; held: %t", aborted, held)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 // stops returns those that still hold, or nil.
 func (svc *Service) stops() *api.Stops {
 	stops := &api.Stops{Frozen: svc.FrozenBecause != "" && svc.FrozenBecause != frozenByLoss, Paused: svc.Running().GetPausedBy() != ""}
+	stops.Floor = svc.FloorSettlesMs == untilThawed || svc.FloorSeq > svc.ShippedSeq
 	for i, gate := range svc.Stages {
 		for _, w := range gate.Waiting {
 			if svc.abortedIn(i, w.Release) != nil {
