@@ -79,6 +79,10 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 	if last.GetEpoch() <= loss.KnownEpoch {
 		last = nil // The record accounts for it.
 	}
+	unknown := cmd.LastGoal == nil
+	if last.GetDismissal() && !last.Deleted { // It is from a host that has left the service, and names no release.
+		last, unknown = nil, true
+	}
 
 	dropsSharing := svc.lostFileForbidsSharing(last)
 	var err error
@@ -87,7 +91,7 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 		err = reject(Invalid, "keep either what is on record, or one build")
 	case req.Build != "":
 		err = s.keepBuild(svc, cmd, req.Build, last)
-	case loss.Placement != nil && (req.Recorded || last == nil && cmd.LastGoal != nil):
+	case loss.Placement != nil && (req.Recorded || last == nil && !unknown):
 		err = reject(Conflict, "the rollouts of %s on record are for other hosts or stages than its newest file has: apply the former file first", svc.Name())
 	case req.Recorded:
 		err = s.keepRecord(svc, cmd, last)
@@ -96,7 +100,7 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 		return nil
 	case last != nil:
 		err = s.keepGoal(svc, cmd, last)
-	case cmd.LastGoal == nil:
+	case unknown:
 		err = reject(Conflict, "no relay or host has said what the hosts of %s run: choose with --build or --recorded", svc.Name())
 	}
 	if err != nil {
@@ -197,7 +201,7 @@ func (s *State) keepRecord(svc *Service, cmd *api.Command, last *api.Goal) error
 
 // skipLostSequences has the releases that were lost count as earlier than any to come. Without a goal, it allows for any number of them.
 func (svc *Service) skipLostSequences(last *api.Goal) {
-	if last == nil && svc.Loss.FromBackup && svc.Running() == nil {
+	if (last == nil || last.Dismissal) && svc.Loss.FromBackup && svc.Running() == nil {
 		svc.LastSequence += serialJump
 	}
 	for _, r := range fleet.Releases(last) {

@@ -98,3 +98,13 @@ func TestAfterKeepACommitMayShipWithoutTheHeadUnlessAFloorWasLost(t *testing.T) 
 		}
 	}
 }
+
+func TestKeepDoesNotTakeADismissalForWhatHostsRun(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	dismissal := fleet.Dismissal(restoredAfter(l, func() { shipped(l, "v2") }))
+	rejected(l, keepOf(dismissal, &api.KeepRequest{}), "no relay or host has said")
+	if l.Must(keepOf(dismissal, &api.KeepRequest{Recorded: true})); l.Svc().Stable().GetBuild() != BuildID("v1") {
+		t.Errorf("the stable release is %v", l.Svc().Stable())
+	}
+}
