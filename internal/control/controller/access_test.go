@@ -10,6 +10,8 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"connectrpc.com/connect"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -51,7 +53,7 @@ func TestAStolenCredentialOrdersNothing(t *testing.T) {
 	reads := slices.Concat(anyNode, []string{"Get*", "List*", "Watch*", "Describe"})
 	may := map[*identity.Identity][]string{
 		load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_HOST)[0].Name)):  append(anyNode, "FetchSecrets"),
-		load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_RELAY)[0].Name)): anyNode,
+		load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_RELAY)[0].Name)): append(anyNode, "Introduce"),
 		load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_STORE)[0].Name)): anyNode,
 		enrol(t, admin, api.Role_ROLE_VIEW):                               reads,
 		enrol(t, admin, api.Role_ROLE_DEPLOY): append(reads, "RegisterBuild", "StartRollout",
@@ -73,6 +75,20 @@ func TestAStolenCredentialOrdersNothing(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+}
+
+func TestARelayCannotIntroduceAHostThatItHasMadeUp(t *testing.T) {
+	fleet := devtest.Start(t)
+	id := load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_RELAY)[0].Name))
+	forged, err := identity.NewAuthority().Issue(&api.Node{Name: "made-up", Role: api.Role_ROLE_HOST, Number: 9, PublicKey: id.Node().PublicKey})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, certificate := range [][]byte{forged, []byte("no certificate")} {
+		if _, err := client.New(id).Introduce(t.Context(), &api.IntroduceRequest{Certificate: certificate}); connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("the call gave %v", err)
 		}
 	}
 }
