@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 // The Revert button of a forge names a request, by its title and perhaps its number, where git would name a commit. This file finds the commit.
@@ -38,7 +39,8 @@ func (m *mirror) revertedByForge(ctx context.Context, c commit) ([]string, error
 	}
 	if i < 0 {
 		i = slices.IndexFunc(earlier, func(e commit) bool {
-			return e.Subject == title[1] || squashedRequest.ReplaceAllString(e.Subject, "") == title[1]
+			below, _, _ := strings.Cut(e.body, "\n") // A request's merge has the title below its subject.
+			return e.Subject == title[1] || mergedRequest.MatchString(e.message) && below == title[1] || squashedRequest.ReplaceAllString(e.Subject, "") == title[1]
 		})
 	}
 	if i < 0 {

@@ -11,6 +11,7 @@ func TestARevertByAForgesButtonCountsIfItLeavesNothing(t *testing.T) {
 		"a pull request":     {merge: "Merge pull request #42 from corvane/a", revert: "Revert \"Add a\" (#44)\n\nReverts corvane/web#42"},
 		"a squashed request": {merge: "Add it (#42)", revert: "Revert \"Add a\" (#44)\n\nReverts corvane/web#42"},
 		"only a title":       {merge: "Add a (#42)", revert: "Revert \"Add a\" (#44)"},
+		"a merge's title":    {merge: "Merge pull request #42 from corvane/a\n\nAdd a", revert: "Revert \"Add a\""},
 		"a part":             {merge: "Add a (#42)", revert: "Revert \"Add a\" (#44)", keeps: true},
 	} {
 		t.Run(name, func(t *testing.T) {
