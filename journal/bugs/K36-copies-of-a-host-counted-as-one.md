@@ -6,7 +6,7 @@
 
 **Cause.** The finding was only shown, and no decision asked for it.
 
-**Fix.** For the rest of a rollout, such a host counts as missing, like a silent one. If the 99.5% can still be met, the success lists it with the reason. Otherwise the rollout opens no further wave, and names the host and `hosts exclude`.
+**Fix.** Until a minute after the last report of it, such a host counts as missing, like a silent one. If the 99.5% can still be met, the success lists it with the reason. Otherwise the rollout opens no further wave, and names the host and `hosts exclude`.
 
 To refuse the copies was rejected earlier, since no rollback would then reach them. To leave the host out only of the last attestation would have sent a build to every host that could not succeed.
 

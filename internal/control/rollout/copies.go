@@ -1,6 +1,10 @@
 package rollout
 
 import (
+	"maps"
+	"slices"
+	"time"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -10,9 +14,15 @@ import (
 // Machines that were copied from one host take turns on its connection, so its proof speaks for only one of them. Such a host is missing
 // from a success, as a silent one is.
 
-// noteCopies keeps a finding for the rest of the rollout, since a relay passes it on only while one of the copies is connected to it.
+// copiesAway is how long a finding is kept when no relay reports it. A relay does so only while one of the copies is connected to it.
+const copiesAway = time.Minute
+
 func (p *progress) noteCopies() {
-	p.copied = roaring.And(p.counted, roaring.Or(p.copied, p.reports.hostsWithAny(aboutHosts, api.Fact_KIND_CLONED)))
+	for host := range roaring.Values(p.reports.hostsWithAny(aboutHosts, api.Fact_KIND_CLONED)) {
+		p.copiedAt[host] = p.now()
+	}
+	maps.DeleteFunc(p.copiedAt, func(_ uint32, at time.Duration) bool { return p.now() > at+copiesAway })
+	p.copied = roaring.And(p.counted, roaring.BitmapOf(slices.Collect(maps.Keys(p.copiedAt))...))
 }
 
 // copiesPreventSuccess reports whether too few other hosts are left.

@@ -43,3 +43,17 @@ func TestASuccessListsACopiedHostAsMissing(t *testing.T) {
 		t.Errorf("it ended with %v", ending)
 	}
 }
+
+func TestARolloutGoesOnOnceTheFindingOfCopiesHasLapsed(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{})
+	r.findCopies(r.hosts[0])
+	rollout := r.ship("v1")
+	r.runFor(10 * time.Second)
+	r.afterStep = func() {}
+	if err := r.leader.Summary(r.relays[0], &api.Summary{Aggregates: []*api.Aggregate{{}}}); err != nil {
+		t.Fatal(err)
+	}
+	if ending := r.ending(rollout); ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
+		t.Errorf("it ended with %v", ending)
+	}
+}

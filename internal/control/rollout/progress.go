@@ -35,8 +35,9 @@ type progress struct {
 	// tried are the hosts that have been healthy on the release, or have failed on it.
 	tried    *roaring.Bitmap
 	evidence evidence
-	// copied are the hosts whose identity several machines have been seen to use.
-	copied *roaring.Bitmap
+	// copied are the hosts whose identity several machines have lately been seen to use, and copiedAt says when.
+	copied   *roaring.Bitmap
+	copiedAt map[uint32]time.Duration
 
 	// fetched means that enough hosts for a success have held the build at some point.
 	fetched bool
@@ -74,7 +75,7 @@ type progress struct {
 func newProgress(t *term, svc *state.Service, r *api.Rollout) *progress {
 	p := &progress{
 		bake: newBake(t, r.Service, r.Release, cmp.Or(svc.PolicyWithLogins, r.Policy)), Rollout: r, tried: roaring.New(), evidence: newEvidence(),
-		copied:     roaring.New(),
+		copied: roaring.New(), copiedAt: map[uint32]time.Duration{},
 		firstHost:  firstHost{startedAt: map[uint32]time.Duration{}, lastFailure: map[uint32]time.Duration{}},
 		accusation: accusation{startedAt: map[string]*roaring.Bitmap{}},
 	}
