@@ -1615,10 +1615,8 @@ type PendingSettings struct {
 	WithheldSecrets []string `protobuf:"bytes,9,rep,name=withheld_secrets,json=withheldSecrets,proto3" json:"withheld_secrets,omitempty"`
 	// The revisions that will be tried again by themselves, after a rollout that did not succeed.
 	RetriedRevisions []uint32 `protobuf:"varint,10,rep,packed,name=retried_revisions,json=retriedRevisions,proto3" json:"retried_revisions,omitempty"`
-	// How many hosts have kept a newer secret from a rollout that an operator has ended.
-	HostsAhead    uint32 `protobuf:"varint,11,opt,name=hosts_ahead,json=hostsAhead,proto3" json:"hosts_ahead,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PendingSettings) Reset() {
@@ -1719,13 +1717,6 @@ func (x *PendingSettings) GetRetriedRevisions() []uint32 {
 		return x.RetriedRevisions
 	}
 	return nil
-}
-
-func (x *PendingSettings) GetHostsAhead() uint32 {
-	if x != nil {
-		return x.HostsAhead
-	}
-	return 0
 }
 
 type ListServicesRequest struct {
@@ -8215,7 +8206,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\"\x84\x03\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\"\xe3\x02\n" +
 	"\x0fPendingSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x18\n" +
 	"\achanges\x18\x02 \x03(\tR\achanges\x12%\n" +
@@ -8227,9 +8218,7 @@ const file_control_proto_rawDesc = "" +
 	"\fdue_revision\x18\b \x01(\rR\vdueRevision\x12)\n" +
 	"\x10withheld_secrets\x18\t \x03(\tR\x0fwithheldSecrets\x12+\n" +
 	"\x11retried_revisions\x18\n" +
-	" \x03(\rR\x10retriedRevisions\x12\x1f\n" +
-	"\vhosts_ahead\x18\v \x01(\rR\n" +
-	"hostsAhead\"\x15\n" +
+	" \x03(\rR\x10retriedRevisions\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
 	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\xe3\x01\n" +

@@ -121,8 +121,8 @@ type Command struct {
 	WorkingSecrets []string `protobuf:"bytes,5800,rep,name=working_secrets,json=workingSecrets,proto3" json:"working_secrets,omitempty"`
 	// The leader has seen most of the hosts that report healthy in that rollout's last wave, and each of its new secrets work.
 	MostlyHealthy bool `protobuf:"varint,5801,opt,name=mostly_healthy,json=mostlyHealthy,proto3" json:"mostly_healthy,omitempty"`
-	// The hosts that the leader has seen healthy in that rollout, if it has new secrets or moves data.
-	HealthyHosts []byte `protobuf:"bytes,5802,opt,name=healthy_hosts,json=healthyHosts,proto3" json:"healthy_hosts,omitempty"`
+	// The leader has seen some host healthy in that rollout.
+	SomeHealthy bool `protobuf:"varint,5803,opt,name=some_healthy,json=someHealthy,proto3" json:"some_healthy,omitempty"`
 	// With no kind: the log is durable up to this command.
 	DurableIndex uint64 `protobuf:"varint,740,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
 	// Types that are valid to be assigned to Kind:
@@ -389,11 +389,11 @@ func (x *Command) GetMostlyHealthy() bool {
 	return false
 }
 
-func (x *Command) GetHealthyHosts() []byte {
+func (x *Command) GetSomeHealthy() bool {
 	if x != nil {
-		return x.HealthyHosts
+		return x.SomeHealthy
 	}
-	return nil
+	return false
 }
 
 func (x *Command) GetDurableIndex() uint64 {
@@ -4043,10 +4043,8 @@ type StageRecord struct {
 	// The sequences of the releases that succeeded here and have been neither withdrawn nor barred since, oldest first.
 	Standing []uint64 `protobuf:"varint,5,rep,packed,name=standing,proto3" json:"standing,omitempty"`
 	// Those of them that the goal names because a host had nothing newer, in the order of naming, and the fleet time of the last naming.
-	Named   []*Release `protobuf:"bytes,6,rep,name=named,proto3" json:"named,omitempty"`
-	NamedMs int64      `protobuf:"varint,7,opt,name=named_ms,json=namedMs,proto3" json:"named_ms,omitempty"`
-	// No host is in two of these.
-	Ahead         []*HostsAhead `protobuf:"bytes,5800,rep,name=ahead,proto3" json:"ahead,omitempty"`
+	Named         []*Release `protobuf:"bytes,6,rep,name=named,proto3" json:"named,omitempty"`
+	NamedMs       int64      `protobuf:"varint,7,opt,name=named_ms,json=namedMs,proto3" json:"named_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4130,67 +4128,6 @@ func (x *StageRecord) GetNamedMs() int64 {
 	return 0
 }
 
-func (x *StageRecord) GetAhead() []*HostsAhead {
-	if x != nil {
-		return x.Ahead
-	}
-	return nil
-}
-
-// Hosts that keep the secrets of a rollout that an operator has ended, although the rest of their stage does not have them.
-type HostsAhead struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Hosts []byte                 `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	// The stage's stable release, with those secrets.
-	Release       *Release `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HostsAhead) Reset() {
-	*x = HostsAhead{}
-	mi := &file_log_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HostsAhead) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HostsAhead) ProtoMessage() {}
-
-func (x *HostsAhead) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HostsAhead.ProtoReflect.Descriptor instead.
-func (*HostsAhead) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *HostsAhead) GetHosts() []byte {
-	if x != nil {
-		return x.Hosts
-	}
-	return nil
-}
-
-func (x *HostsAhead) GetRelease() *Release {
-	if x != nil {
-		return x.Release
-	}
-	return nil
-}
-
 type WaitingRelease struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Release *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
@@ -4211,7 +4148,7 @@ type WaitingRelease struct {
 
 func (x *WaitingRelease) Reset() {
 	*x = WaitingRelease{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4223,7 +4160,7 @@ func (x *WaitingRelease) String() string {
 func (*WaitingRelease) ProtoMessage() {}
 
 func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4236,7 +4173,7 @@ func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRelease.ProtoReflect.Descriptor instead.
 func (*WaitingRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WaitingRelease) GetRelease() *Release {
@@ -4299,7 +4236,7 @@ type EnterStage struct {
 
 func (x *EnterStage) Reset() {
 	*x = EnterStage{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4311,7 +4248,7 @@ func (x *EnterStage) String() string {
 func (*EnterStage) ProtoMessage() {}
 
 func (x *EnterStage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4324,7 +4261,7 @@ func (x *EnterStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterStage.ProtoReflect.Descriptor instead.
 func (*EnterStage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EnterStage) GetStage() uint32 {
@@ -4357,7 +4294,7 @@ type Turns struct {
 
 func (x *Turns) Reset() {
 	*x = Turns{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4369,7 +4306,7 @@ func (x *Turns) String() string {
 func (*Turns) ProtoMessage() {}
 
 func (x *Turns) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4382,7 +4319,7 @@ func (x *Turns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turns.ProtoReflect.Descriptor instead.
 func (*Turns) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Turns) GetWaiting() []byte {
@@ -4439,7 +4376,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4451,7 +4388,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4464,7 +4401,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Recall) GetRollout() string {
@@ -4532,7 +4469,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4544,7 +4481,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4557,7 +4494,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Notice) GetId() string {
@@ -4659,7 +4596,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4671,7 +4608,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4684,7 +4621,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Bar) GetBuild() string {
@@ -4783,7 +4720,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4732,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4808,7 +4745,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -4940,7 +4877,7 @@ type KeyRecords struct {
 
 func (x *KeyRecords) Reset() {
 	*x = KeyRecords{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4952,7 +4889,7 @@ func (x *KeyRecords) String() string {
 func (*KeyRecords) ProtoMessage() {}
 
 func (x *KeyRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4965,7 +4902,7 @@ func (x *KeyRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecords.ProtoReflect.Descriptor instead.
 func (*KeyRecords) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeyRecords) GetLastSerial() uint64 {
@@ -5013,7 +4950,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5025,7 +4962,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5038,7 +4975,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FileChange) GetKey() uint32 {
@@ -5080,7 +5017,7 @@ type BeginRound struct {
 
 func (x *BeginRound) Reset() {
 	*x = BeginRound{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5092,7 +5029,7 @@ func (x *BeginRound) String() string {
 func (*BeginRound) ProtoMessage() {}
 
 func (x *BeginRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5105,7 +5042,7 @@ func (x *BeginRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRound.ProtoReflect.Descriptor instead.
 func (*BeginRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BeginRound) GetCommit() string {
@@ -5135,7 +5072,7 @@ type DroppedHold struct {
 
 func (x *DroppedHold) Reset() {
 	*x = DroppedHold{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5147,7 +5084,7 @@ func (x *DroppedHold) String() string {
 func (*DroppedHold) ProtoMessage() {}
 
 func (x *DroppedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5160,7 +5097,7 @@ func (x *DroppedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedHold.ProtoReflect.Descriptor instead.
 func (*DroppedHold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DroppedHold) GetCommit() *Commit {
@@ -5188,7 +5125,7 @@ type BadFindings struct {
 
 func (x *BadFindings) Reset() {
 	*x = BadFindings{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5200,7 +5137,7 @@ func (x *BadFindings) String() string {
 func (*BadFindings) ProtoMessage() {}
 
 func (x *BadFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5213,7 +5150,7 @@ func (x *BadFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadFindings.ProtoReflect.Descriptor instead.
 func (*BadFindings) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BadFindings) GetRollout() string {
@@ -5241,7 +5178,7 @@ type EarlyWaves struct {
 
 func (x *EarlyWaves) Reset() {
 	*x = EarlyWaves{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5253,7 +5190,7 @@ func (x *EarlyWaves) String() string {
 func (*EarlyWaves) ProtoMessage() {}
 
 func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5266,7 +5203,7 @@ func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlyWaves.ProtoReflect.Descriptor instead.
 func (*EarlyWaves) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *EarlyWaves) GetBuild() string {
@@ -5297,7 +5234,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5309,7 +5246,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5369,7 +5306,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5381,7 +5318,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5461,7 +5398,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5473,7 +5410,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5528,7 +5465,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xae%\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xac%\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -5553,8 +5490,8 @@ const file_log_proto_rawDesc = "" +
 	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x12%\n" +
 	"\x0eonly_if_mended\x18\x81\x06 \x01(\bR\fonlyIfMended\x12(\n" +
 	"\x0fworking_secrets\x18\xa8- \x03(\tR\x0eworkingSecrets\x12&\n" +
-	"\x0emostly_healthy\x18\xa9- \x01(\bR\rmostlyHealthy\x12$\n" +
-	"\rhealthy_hosts\x18\xaa- \x01(\fR\fhealthyHosts\x12$\n" +
+	"\x0emostly_healthy\x18\xa9- \x01(\bR\rmostlyHealthy\x12\"\n" +
+	"\fsome_healthy\x18\xab- \x01(\bR\vsomeHealthy\x12$\n" +
 	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
@@ -5930,7 +5867,7 @@ const file_log_proto_rawDesc = "" +
 	"\bwound_up\x18\xd4/ \x01(\bR\awoundUp\x1a<\n" +
 	"\x0eChecksumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\aR\x05value:\x028\x01\"\xb7\x02\n" +
+	"\x05value\x18\x02 \x01(\aR\x05value:\x028\x01\"\x86\x02\n" +
 	"\vStageRecord\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12)\n" +
 	"\x04good\x18\x02 \x03(\v2\x15.fleetwave.v1.ReleaseR\x04good\x126\n" +
@@ -5938,12 +5875,7 @@ const file_log_proto_rawDesc = "" +
 	"\breverted\x18\x04 \x03(\x04R\breverted\x12\x1a\n" +
 	"\bstanding\x18\x05 \x03(\x04R\bstanding\x12+\n" +
 	"\x05named\x18\x06 \x03(\v2\x15.fleetwave.v1.ReleaseR\x05named\x12\x19\n" +
-	"\bnamed_ms\x18\a \x01(\x03R\anamedMs\x12/\n" +
-	"\x05ahead\x18\xa8- \x03(\v2\x18.fleetwave.v1.HostsAheadR\x05ahead\"S\n" +
-	"\n" +
-	"HostsAhead\x12\x14\n" +
-	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12/\n" +
-	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\"\xa6\x02\n" +
+	"\bnamed_ms\x18\a \x01(\x03R\anamedMs\"\xa6\x02\n" +
 	"\x0eWaitingRelease\x12/\n" +
 	"\arelease\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12)\n" +
 	"\x05since\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x05since\x12\x1f\n" +
@@ -6056,7 +5988,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -6086,228 +6018,225 @@ var file_log_proto_goTypes = []any{
 	(*ForgeRecord)(nil),             // 25: fleetwave.v1.ForgeRecord
 	(*ForgeReport)(nil),             // 26: fleetwave.v1.ForgeReport
 	(*StageRecord)(nil),             // 27: fleetwave.v1.StageRecord
-	(*HostsAhead)(nil),              // 28: fleetwave.v1.HostsAhead
-	(*WaitingRelease)(nil),          // 29: fleetwave.v1.WaitingRelease
-	(*EnterStage)(nil),              // 30: fleetwave.v1.EnterStage
-	(*Turns)(nil),                   // 31: fleetwave.v1.Turns
-	(*Recall)(nil),                  // 32: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 33: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 34: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 35: fleetwave.v1.OrderReceipt
-	(*KeyRecords)(nil),              // 36: fleetwave.v1.KeyRecords
-	(*FileChange)(nil),              // 37: fleetwave.v1.FileChange
-	(*BeginRound)(nil),              // 38: fleetwave.v1.BeginRound
-	(*DroppedHold)(nil),             // 39: fleetwave.v1.DroppedHold
-	(*BadFindings)(nil),             // 40: fleetwave.v1.BadFindings
-	(*EarlyWaves)(nil),              // 41: fleetwave.v1.EarlyWaves
-	nil,                             // 42: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 43: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 44: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 45: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 46: fleetwave.v1.CanaryRound.Side
-	nil,                             // 47: fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	nil,                             // 48: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 49: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 50: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 51: fleetwave.v1.Node
-	(*Goal)(nil),                    // 52: fleetwave.v1.Goal
-	(*MemberList)(nil),              // 53: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 54: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 55: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 56: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 57: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 58: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 59: fleetwave.v1.Keys
-	(*Service)(nil),                 // 60: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 61: fleetwave.v1.ServiceOrder
-	(*KeepRequest)(nil),             // 62: fleetwave.v1.KeepRequest
-	(*Secret)(nil),                  // 63: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 64: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 65: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 66: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 67: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 68: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 69: fleetwave.v1.RebuildRequest
-	(*CommitOrder)(nil),             // 70: fleetwave.v1.CommitOrder
-	(*PublishRequest)(nil),          // 71: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 72: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 73: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 74: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 75: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 76: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 77: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 78: fleetwave.v1.Done
-	(Role)(0),                       // 79: fleetwave.v1.Role
-	(*Selector)(nil),                // 80: fleetwave.v1.Selector
-	(Cause)(0),                      // 81: fleetwave.v1.Cause
-	(*Run)(nil),                     // 82: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 83: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 84: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 85: fleetwave.v1.Access
-	(*Release)(nil),                 // 86: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 87: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 88: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 89: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 90: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 91: fleetwave.v1.Incident
-	(*Proposal)(nil),                // 92: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 93: fleetwave.v1.Source
-	(*ApplyServiceResponse)(nil),    // 94: fleetwave.v1.ApplyServiceResponse
-	(CanaryRun_Result)(0),           // 95: fleetwave.v1.CanaryRun.Result
+	(*WaitingRelease)(nil),          // 28: fleetwave.v1.WaitingRelease
+	(*EnterStage)(nil),              // 29: fleetwave.v1.EnterStage
+	(*Turns)(nil),                   // 30: fleetwave.v1.Turns
+	(*Recall)(nil),                  // 31: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 32: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 33: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 34: fleetwave.v1.OrderReceipt
+	(*KeyRecords)(nil),              // 35: fleetwave.v1.KeyRecords
+	(*FileChange)(nil),              // 36: fleetwave.v1.FileChange
+	(*BeginRound)(nil),              // 37: fleetwave.v1.BeginRound
+	(*DroppedHold)(nil),             // 38: fleetwave.v1.DroppedHold
+	(*BadFindings)(nil),             // 39: fleetwave.v1.BadFindings
+	(*EarlyWaves)(nil),              // 40: fleetwave.v1.EarlyWaves
+	nil,                             // 41: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 42: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 43: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 44: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 45: fleetwave.v1.CanaryRound.Side
+	nil,                             // 46: fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	nil,                             // 47: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 48: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 49: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 50: fleetwave.v1.Node
+	(*Goal)(nil),                    // 51: fleetwave.v1.Goal
+	(*MemberList)(nil),              // 52: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 53: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 54: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 55: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 56: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 57: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 58: fleetwave.v1.Keys
+	(*Service)(nil),                 // 59: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 60: fleetwave.v1.ServiceOrder
+	(*KeepRequest)(nil),             // 61: fleetwave.v1.KeepRequest
+	(*Secret)(nil),                  // 62: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 63: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 64: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 65: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 66: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 67: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 68: fleetwave.v1.RebuildRequest
+	(*CommitOrder)(nil),             // 69: fleetwave.v1.CommitOrder
+	(*PublishRequest)(nil),          // 70: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 71: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 72: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 73: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 74: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 75: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 76: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 77: fleetwave.v1.Done
+	(Role)(0),                       // 78: fleetwave.v1.Role
+	(*Selector)(nil),                // 79: fleetwave.v1.Selector
+	(Cause)(0),                      // 80: fleetwave.v1.Cause
+	(*Run)(nil),                     // 81: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 82: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 83: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 84: fleetwave.v1.Access
+	(*Release)(nil),                 // 85: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 86: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 87: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 88: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 89: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 90: fleetwave.v1.Incident
+	(*Proposal)(nil),                // 91: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 92: fleetwave.v1.Source
+	(*ApplyServiceResponse)(nil),    // 93: fleetwave.v1.ApplyServiceResponse
+	(CanaryRun_Result)(0),           // 94: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	49,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	49,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	50,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	51,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	48,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	48,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	49,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	50,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
-	35,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
-	52,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	34,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
+	51,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
 	2,   // 7: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	53,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	52,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 9: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	51,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	51,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	54,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	50,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	50,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	53,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 13: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	55,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	56,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	57,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	58,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	59,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	60,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	61,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	61,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	61,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	62,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	63,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	64,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	65,  // 26: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	54,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	55,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	56,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	57,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	58,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	59,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	60,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	60,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	60,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	61,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	62,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	63,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	64,  // 26: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 27: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	66,  // 28: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	67,  // 29: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	68,  // 30: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	65,  // 28: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	66,  // 29: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	67,  // 30: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	8,   // 31: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
 	8,   // 32: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	69,  // 33: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	70,  // 34: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
-	70,  // 35: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
-	38,  // 36: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	71,  // 37: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	68,  // 33: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	69,  // 34: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	69,  // 35: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	37,  // 36: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	70,  // 37: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
 	13,  // 38: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	72,  // 39: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	71,  // 39: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
 	26,  // 40: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	73,  // 41: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	72,  // 41: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	9,   // 42: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	10,  // 43: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	11,  // 44: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
 	14,  // 45: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
 	13,  // 46: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	74,  // 47: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	75,  // 48: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	76,  // 49: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	73,  // 47: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	74,  // 48: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	75,  // 49: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	15,  // 50: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
 	16,  // 51: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
 	17,  // 52: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	32,  // 53: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	51,  // 54: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	77,  // 55: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	30,  // 56: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	78,  // 57: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	78,  // 58: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	40,  // 59: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	31,  // 53: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	50,  // 54: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	76,  // 55: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	29,  // 56: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	77,  // 57: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	77,  // 58: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	39,  // 59: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
 	12,  // 60: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	51,  // 61: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	53,  // 62: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	50,  // 61: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	52,  // 62: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
 	4,   // 63: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	51,  // 64: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	79,  // 65: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	49,  // 66: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	80,  // 67: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	42,  // 68: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	49,  // 69: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	43,  // 70: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	81,  // 71: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	44,  // 72: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	45,  // 73: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	50,  // 64: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	78,  // 65: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	48,  // 66: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	79,  // 67: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	41,  // 68: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	48,  // 69: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	42,  // 70: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	80,  // 71: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	43,  // 72: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	44,  // 73: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
 	16,  // 74: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	46,  // 75: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	49,  // 76: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	49,  // 77: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	82,  // 78: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	83,  // 79: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	45,  // 75: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	48,  // 76: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	48,  // 77: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	81,  // 78: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	82,  // 79: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
 	0,   // 80: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	49,  // 81: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	51,  // 82: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	48,  // 81: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	50,  // 82: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
 	5,   // 83: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	53,  // 84: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	52,  // 84: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
 	22,  // 85: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	35,  // 86: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	84,  // 87: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	84,  // 88: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	63,  // 89: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	85,  // 90: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	34,  // 86: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	83,  // 87: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	83,  // 88: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	62,  // 89: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	84,  // 90: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
 	7,   // 91: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	36,  // 92: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	86,  // 93: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	60,  // 94: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	52,  // 95: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	40,  // 96: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	41,  // 97: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	87,  // 98: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	88,  // 99: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	66,  // 100: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	34,  // 101: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	89,  // 102: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	35,  // 92: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	85,  // 93: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	59,  // 94: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	51,  // 95: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	39,  // 96: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	40,  // 97: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	86,  // 98: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	87,  // 99: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	65,  // 100: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	33,  // 101: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	88,  // 102: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
 	8,   // 103: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	39,  // 104: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	38,  // 104: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
 	23,  // 105: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
 	24,  // 106: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	47,  // 107: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	33,  // 108: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	33,  // 109: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	46,  // 107: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	32,  // 108: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	32,  // 109: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
 	20,  // 110: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	32,  // 111: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	31,  // 111: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
 	19,  // 112: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	90,  // 113: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	89,  // 113: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
 	18,  // 114: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	91,  // 115: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	31,  // 116: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	90,  // 115: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	30,  // 116: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
 	27,  // 117: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
 	25,  // 118: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
 	25,  // 119: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	37,  // 120: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	60,  // 121: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	86,  // 122: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	92,  // 123: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	63,  // 124: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	93,  // 125: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	48,  // 126: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	92,  // 127: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	86,  // 128: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	29,  // 129: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	86,  // 130: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	28,  // 131: fleetwave.v1.StageRecord.ahead:type_name -> fleetwave.v1.HostsAhead
-	86,  // 132: fleetwave.v1.HostsAhead.release:type_name -> fleetwave.v1.Release
-	86,  // 133: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	49,  // 134: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	90,  // 135: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	91,  // 136: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	89,  // 137: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	89,  // 138: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	81,  // 139: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	49,  // 140: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	94,  // 141: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	51,  // 142: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	89,  // 143: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	95,  // 144: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	90,  // 145: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	86,  // 146: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	147, // [147:147] is the sub-list for method output_type
-	147, // [147:147] is the sub-list for method input_type
-	147, // [147:147] is the sub-list for extension type_name
-	147, // [147:147] is the sub-list for extension extendee
-	0,   // [0:147] is the sub-list for field type_name
+	36,  // 120: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	59,  // 121: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	85,  // 122: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	91,  // 123: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	62,  // 124: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	92,  // 125: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	47,  // 126: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	91,  // 127: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	85,  // 128: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 129: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	85,  // 130: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	85,  // 131: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	48,  // 132: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	89,  // 133: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	90,  // 134: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	88,  // 135: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	88,  // 136: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	80,  // 137: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	48,  // 138: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	93,  // 139: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	50,  // 140: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	88,  // 141: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	94,  // 142: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	89,  // 143: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	85,  // 144: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	145, // [145:145] is the sub-list for method output_type
+	145, // [145:145] is the sub-list for method input_type
+	145, // [145:145] is the sub-list for extension type_name
+	145, // [145:145] is the sub-list for extension extendee
+	0,   // [0:145] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6392,7 +6321,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

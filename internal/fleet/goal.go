@@ -155,15 +155,6 @@ func CanaryPermitGroup(number uint32) string { return fmt.Sprint(canaryGroupPref
 // IsCanaryGroup reports whether a permit group is one of canaries.
 func IsCanaryGroup(group string) bool { return strings.HasPrefix(group, canaryGroupPrefix) }
 
-// aheadGroupPrefix begins the name of every permit group of hosts that have newer secrets than the rest of their stage.
-const aheadGroupPrefix = "ahead-"
-
-// AheadGroup names the group of the hosts that are ahead with a release.
-func AheadGroup(r *api.Release) string { return aheadGroupPrefix + r.Rollout }
-
-// IsAhead reports whether an assignment is that of such a group.
-func IsAhead(a *api.Assignment) bool { return strings.HasPrefix(a.Group, aheadGroupPrefix) }
-
 // ReleaseID names a build together with the way to run it.
 func ReleaseID(build string, run *api.Run) string {
 	spec, err := proto.MarshalOptions{Deterministic: true}.Marshal(run)

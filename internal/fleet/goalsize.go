@@ -1,10 +1,6 @@
 package fleet
 
-import (
-	"google.golang.org/protobuf/proto"
-
-	"github.com/fleetwave/fleetwave/api"
-)
+import "github.com/fleetwave/fleetwave/api"
 
 // A goal repeats its service's settings in every release that it names, and must fit in one message to a host. The rest of
 // that message is mostly sets of hosts, which take up to 16 KB each in a fleet of 120,000.
@@ -16,12 +12,6 @@ func MaxRunBytes(s *api.Service) int {
 		return roomForSettings / copiesInGoal(s, 1)
 	}
 	return roomForSettings / copiesInGoal(s, 0)
-}
-
-// HasRoomAhead reports whether a goal can also name so many sets of hosts that are ahead of their stages. Each has four releases, in one
-// assignment for the hosts that wait for their turn and in one for the others.
-func HasRoomAhead(s *api.Service, stable *api.Run, groups, ahead int) bool {
-	return max(proto.Size(s.GetRun()), proto.Size(stable))*(copiesInGoal(s, groups)+8*ahead) <= roomForSettings
 }
 
 // copiesInGoal is how often a goal can have the settings, with so many groups of canaries.

@@ -28,5 +28,4 @@ As for SE3.
 
 `abort` is now refused in the first stage too, with an order that takes hosts to the old build under the new file. In a later stage it stays allowed, since nothing else can end that rollout.
 
-Such an abort now leaves the hosts that had the new value [ahead of their stage](SE1-a-rollback-brought-the-old-secret-back.md#the-early-wave), with the old build and file. Only they can fetch it.
-The test is `state.TestAnAbortInALaterStageLeavesANewSecretWithTheHostsThatMayHaveIt`.
+Leaving the hosts that had the new value ahead of their stage mended that too, and [was undone](SE1-a-rollback-brought-the-old-secret-back.md#why-that-was-undone).

@@ -12,7 +12,5 @@
 
 **Test.** `state.TestAHeldSecretThatHasWorkedOutlastsAVerdictOnItsBuild`
 
-## Why hosts that are ahead do not mend it
-
-An operator's rollback now leaves hosts [ahead](SE1-a-rollback-brought-the-old-secret-back.md#the-early-wave) with their secret. That was considered for a verdict too, and not built. Their fallback helps only if the program dies.
-A wrong password that merely fails requests would stay on every host, with nobody at hand to name it, and the secret's own rollout would have no old hosts to be compared with.
+Letting only the healthy hosts keep it, with the old value as their fallback, was built for an operator's rollback, and [did more harm than the bug](SE1-a-rollback-brought-the-old-secret-back.md#why-that-was-undone).
+After a verdict it would do more still: a wrong password that merely fails requests would stay on every host, with nobody at hand to name it.

@@ -28,7 +28,7 @@ An early wave has the old version until then, which in a frozen service is after
 
 ## The forms that remained
 
-See ME6 and OR67. An early wave had the old value until the new one had rolled out by itself, which is mended below.
+See ME6 and OR67. An early wave still has the old value until the new one has rolled out by itself.
 
 ## The early wave
 
@@ -40,14 +40,19 @@ In these two histories, an early wave is healthy with a new build and a new secr
 That was first taken to show that there is no fix. But a last wave has the same pair, and there the rule decides: a secret goes back only by name. Two ways to apply it were designed. Starting the secret's own rollout in the same entry
 would take it on to all hosts through the rollback's freeze. A lasting assignment was thought to give a stage two stable releases, which turns, soaks, `keep` and the bound on a goal's size take to be impossible.
 
-The second has now been built, in state/ahead.go. The hosts that were healthy are *ahead* of their stage: they get its stable release with the newer versions, as a good release of their own, just as an earlier stage does. So agents need no change.
+The second was built, in about 250 lines. The hosts that were healthy were *ahead* of their stage: they got its stable release with the newer versions, as a good release of their own, so that agents needed no change.
+They had a permit group and a rollout's id of their own, and the stage's stable release as their fallback. That lasted until the stage's next success, the secret's rejection or `rollback --secret`.
+It passed `CASE=early` of the tester's script, turns and a restore, and 140 days of `explore`. It also mended what is left of OR61.
 
-- They have a permit group of their own, since whether a permit may be extended is read from a group's first assignment.
-- Their release has an id of a rollout of its own. Hosts count failures by that, and would otherwise give up on the fallback too.
-- Their fallback is the stage's stable release, in case only the new build could use the secret.
-- They stop being ahead at the stage's next success, when the secret is rejected, or when that very release fails. `rollback --secret` now reaches them, which is the order for the second history. `rollback` and `status` name it.
+## Why that was undone
 
-Cost: if only the new build can use the secret, and the old one passes its health check all the same, these hosts serve badly until `rollback --secret` or the verdict on the secret. Such a rollback revokes the stable release's permits too, as that of a last wave does. These hosts are no control in a comparison. If the next candidate fails on one, it has the old value until that rollout ends.
-A stage remembers two such sets of versions, and none if its settings nearly fill a goal. Under a leader of 0.3.0 they have the old value.
+A tester (a model) broke it within twenty minutes, in "core-fixes-3":
 
-Tests: those of state/ahead_test.go, and `CASE=early` of the tester's script, which shows the bug without the change.
+| Find | What happened | Could it be mended? |
+|---|---|---|
+| CO170 | The old build hung at its start with the new secret, so the bad build served for another 60 s, past a short `rollback_deadline`. Before, that took no time. Under `stop-first` the host was down instead, and again a minute later. | No. Only a start shows whether the old build can use the secret, and a hung start looks like a slow one. |
+| CO171 | The secret's own rollout chose the hosts ahead as its first wave. They did not restart, their traffic was not judged, and a wrong password reached every host. | Only while enough other hosts are left for a first wave. |
+| CO173 | After a third value, no order took those hosts back to the first. | Yes. |
+
+The fix thus made a rollback wait on a release that had never run, to spare one wave a value that all other hosts still have. The old bug is the smaller harm, so the wave goes back, and those three finds have gone with the fix.
+`knownbugs/run SE1` and `CASE=early` show what is left.

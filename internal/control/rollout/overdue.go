@@ -132,7 +132,7 @@ func (t *rollbackTracker) overdueHosts() *api.OverdueHosts {
 
 // mayServeAgain returns the hosts of the stages whose goal is a recalled release again, because it only ran out of time or its bar was lifted.
 func (t *term) mayServeAgain(svc *state.Service, recall *api.Recall) *roaring.Bitmap {
-	hosts, running := svc.HostsAheadWith(recall.Release), svc.Running()
+	hosts, running := roaring.New(), svc.Running()
 	for stage := range svc.Stages {
 		rollingOut := running.GetRelease().GetId() == recall.Release && int(running.GetStageIndex()) == stage
 		if rollingOut || svc.StableIn(stage).GetId() == recall.Release {

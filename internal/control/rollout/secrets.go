@@ -15,9 +15,9 @@ type secretEvidence struct {
 	rollout string
 	// Each new secret's id is in one of these two. It is working once a host that has it has been healthy.
 	untried, working []string
-	// seen are the hosts that have been healthy, if there is a new secret or data folder.
-	seen          *roaring.Bitmap
-	mostlyHealthy bool
+	// seen are the healthy hosts that have been looked at.
+	seen                       *roaring.Bitmap
+	someHealthy, mostlyHealthy bool
 }
 
 func (e *secretEvidence) observe(p *progress) {
@@ -33,12 +33,13 @@ func (e *secretEvidence) observe(p *progress) {
 	if len(p.Waves) == 0 {
 		return
 	}
-	if len(e.untried)+len(e.working) > 0 || fleet.MovedData(p.Previous.GetRun(), p.Release.Run) != "" {
+	if len(e.untried) > 0 {
 		for hosts := roaring.AndNot(p.healthy, e.seen).Iterator(); hosts.HasNext() && len(e.untried) > 0; {
 			e.noteWorking(fleet.SecretsOn(p.Release.Run, p.state.Host(hosts.Next())))
 		}
 		e.seen.Or(p.healthy)
 	}
+	e.someHealthy = e.someHealthy || !p.healthy.IsEmpty()
 	allTold := state.InLastWave(p.Rollout) && !p.waiting.Intersects(p.present)
 	most := !p.healthy.IsEmpty() && 2*count(p.healthy) >= count(p.present)
 	e.mostlyHealthy = e.mostlyHealthy || allTold && most && len(e.untried) == 0
@@ -54,11 +55,8 @@ func (e *secretEvidence) noteWorking(refs []*api.SecretRef) {
 }
 
 func (e *secretEvidence) addTo(cmd *api.Command, svc *state.Service) {
-	cmd.WorkingSecrets, cmd.MostlyHealthy, cmd.HealthyHosts = nil, false, nil
+	cmd.WorkingSecrets, cmd.SomeHealthy, cmd.MostlyHealthy = nil, false, false
 	if e.rollout == svc.Running().GetId() {
-		cmd.WorkingSecrets, cmd.MostlyHealthy = e.working, e.mostlyHealthy
-		if e.seen != nil && !e.seen.IsEmpty() && state.RollsBack(cmd) {
-			cmd.HealthyHosts = fleet.EncodeHosts(e.seen)
-		}
+		cmd.WorkingSecrets, cmd.SomeHealthy, cmd.MostlyHealthy = e.working, e.someHealthy, e.mostlyHealthy
 	}
 }

@@ -250,9 +250,7 @@ func (t *term) stagesTakingTurns(svc *state.Service) *roaring.Bitmap {
 func (t *term) reportedOfStable(svc *state.Service, kind api.Fact_Kind, subject func(*api.Release) string) *roaring.Bitmap {
 	all := roaring.New()
 	for stage := range svc.Stages {
-		for _, resting := range svc.RestingIn(stage) {
-			all.Or(roaring.And(t.state.HostsIn(svc, stage), t.reports.hosts(svc.Name(), kind, subject(resting))))
-		}
+		all.Or(roaring.And(t.state.HostsIn(svc, stage), t.reports.hosts(svc.Name(), kind, subject(svc.StableIn(stage)))))
 	}
 	return all
 }

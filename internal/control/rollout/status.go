@@ -263,12 +263,6 @@ func (s statusReader) hostSetsIn(svc *state.Service, stage int, release *api.Rel
 		holding: of(api.Fact_KIND_HOLDS, release.GetBuild()), serving: of(api.Fact_KIND_SERVES, release.GetId()),
 		healthy: of(api.Fact_KIND_HEALTHY, release.GetId()), failed: of(api.Fact_KIND_FAILED, release.GetRollout()),
 	}
-	if svc.Running() == nil {
-		for _, ahead := range svc.RestingIn(stage)[1:] {
-			sets.serving.Or(of(api.Fact_KIND_SERVES, ahead.Id))
-			sets.healthy.Or(of(api.Fact_KIND_HEALTHY, ahead.Id))
-		}
-	}
 	sets.failed.Or(roaring.And(members, s.reports.failures(svc.Name(), release.GetRollout()).atLeast(1)))
 	if r := svc.Running(); release == nil || r != nil && !state.InLastWave(r) {
 		sets.assigned = state.Hosts(svc.WaveHosts)

@@ -39,8 +39,6 @@ type inquiry struct {
 	release  *api.Release
 	began    time.Duration
 	released *roaring.Bitmap
-	// resting has the release, and its copies for hosts that are ahead with a secret. Those fall back to it, so its proof is theirs too.
-	resting []*api.Release
 
 	round     *proofs
 	rounds    int
@@ -60,10 +58,7 @@ func (w *wayBack) step(svc *state.Service) (challenges []*api.Challenge) {
 	w.inquiries = nil
 	for stage := range svc.Stages {
 		stable := svc.StableIn(stage)
-		keepers, healthy, resting := roaring.New(), roaring.New(), svc.RestingIn(stage)
-		for _, r := range resting {
-			keepers.Or(w.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_ROLLED_BACK, r.GetId()))
-		}
+		keepers := w.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_ROLLED_BACK, stable.GetId())
 		if stable == nil || keepers.IsEmpty() {
 			continue
 		}
@@ -77,12 +72,8 @@ func (w *wayBack) step(svc *state.Service) (challenges []*api.Challenge) {
 		}
 		w.inquiries = append(w.inquiries, q)
 
-		for _, r := range resting {
-			healthy.Or(roaring.And(inStage, w.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, r.Id)))
-		}
-		q.resting = resting
+		healthy := roaring.And(inStage, w.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, stable.Id))
 		q.releaseMore(keepers, healthy, w.reports.Present())
-		healthy.And(w.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, stable.Id))
 		waiting := roaring.And(keepers, q.released)
 		q.mayStop = nil
 		if shown := roaring.And(waiting, q.shownFor); !shown.IsEmpty() {
@@ -155,7 +146,7 @@ func (w *wayBack) addTo(grant *api.Grant, want *api.Activation) {
 		if q.release.Id == want.Release && q.round != nil {
 			grant.Witnesses = append(grant.Witnesses, &api.Witnesses{Service: want.Service, Hosts: q.round.wanted.ToArray()})
 		}
-		if !slices.ContainsFunc(q.resting, func(r *api.Release) bool { return r.Id == want.Release }) || q.mayStop == nil || w.now() >= q.shownUntil {
+		if q.release.Id != want.Release || q.mayStop == nil || w.now() >= q.shownUntil {
 			continue
 		}
 		said := slices.ContainsFunc(grant.StartsElsewhere, func(s *api.StartsElsewhere) bool {

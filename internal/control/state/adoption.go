@@ -50,7 +50,6 @@ func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
 		})
 	}
 	s.refillGates(svc)
-	svc.adoptHostsAhead(last)
 	svc.StopFirstThrough = last.StopFirstThrough
 	if inRollout >= 0 {
 		s.adoptRollout(svc, cmd, last, inRollout, stages)

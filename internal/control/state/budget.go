@@ -48,7 +48,7 @@ func bytesFor(spec *api.Service) uint64 {
 	const (
 		forHistory = 2 * (minKeptRollouts + maxAged) // A rollout has its release, and the one before.
 		forService = 2*maxAged + 2*keptGoodReleases  // The aged releases, and the changes.
-		forStage   = 3*2*keptGoodReleases + maxWaiting + 1 + maxAhead + maxNamed
+		forStage   = 3*2*keptGoodReleases + maxWaiting + 1 + maxNamed
 	)
 	return uint64(proto.Size(spec) * (forHistory + forService + forStage*max(1, len(spec.Stages))))
 }

@@ -12,7 +12,7 @@ import (
 // checkRunningKeepsData refuses a rollback once hosts may have confirmed writes in the new folder of the running rollout.
 func (svc *Service) checkRunningKeepsData(cmd *api.Command) error {
 	r := svc.Running()
-	if r.GetPrevious() == nil || len(r.Waves) == 0 || r.Waves[0].Reached == nil && len(cmd.HealthyHosts) == 0 {
+	if r.GetPrevious() == nil || len(r.Waves) == 0 || r.Waves[0].Reached == nil && !cmd.SomeHealthy {
 		return nil
 	}
 	if moved := fleet.MovedData(r.Release.Run, r.Previous.Run); moved != "" && fleet.KeepsData(r.Release.Run) {

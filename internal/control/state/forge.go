@@ -69,7 +69,7 @@ func (s *State) SecretForSite(service string, use fleet.SiteSecret) *api.Secret 
 }
 
 func (svc *Service) usesSecretCalled(name string) bool {
-	return slices.ContainsFunc(svc.liveSettings(nil), func(run *api.Run) bool {
+	return slices.ContainsFunc(svc.liveSettings(), func(run *api.Run) bool {
 		return slices.ContainsFunc(fleet.SecretRefs(run), func(ref *api.SecretRef) bool { return ref.Name == name })
 	})
 }

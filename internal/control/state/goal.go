@@ -16,7 +16,6 @@ func (s *State) refresh(svc *Service) {
 	svc.ChangedIndex = s.data.Index
 	s.keepAgedReleases(svc)
 	svc.trimGoodReleases()
-	s.tidyAhead(svc)
 	svc.passIgnored()
 	svc.rebuildOutdated()
 	s.tidyCanaries(svc)
@@ -86,9 +85,7 @@ func (svc *Service) assignments() []*api.Assignment {
 			}
 		}
 		if stage < svc.lastStage() {
-			assignments = append(assignments, svc.withHostsAhead(stage, svc.stageAssignment(stage, svc.Stages[stage].Hosts))...)
-		} else {
-			assignments = append(assignments, svc.withHostsAhead(stage, &api.Assignment{AllHosts: true, Release: svc.StableIn(stage)})...)
+			assignments = append(assignments, svc.stageAssignment(stage, svc.Stages[stage].Hosts))
 		}
 	}
 	return assignments

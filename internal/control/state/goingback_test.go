@@ -185,7 +185,7 @@ func TestARollbackDoesNotUndoAMoveOfDataThatHostsHaveServedWith(t *testing.T) {
 	applyRun(l, false, func(run *api.Run) { run.Data = "new" })
 	running := opened(l, "v2")
 	seenHealthy := rollback()
-	seenHealthy.HealthyHosts = hostsUpTo(1)
+	seenHealthy.SomeHealthy = true
 	rejected(l, seenHealthy, "fleetwave abort "+running)
 	l.Must(reach(running, 0))
 	rejected(l, rollback(), "run.data")
@@ -246,4 +246,14 @@ func TestADeletedServiceKeepsNoTurns(t *testing.T) {
 	if l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}}); l.Svc().Turns != nil {
 		t.Errorf("its hosts take turns: %v", l.Svc().Turns)
 	}
+}
+
+func TestTheRollbackOfASecretDoesNotUndoARunningMoveOfData(t *testing.T) {
+	l := withPasswords(t)
+	applyRun(l, false, func(run *api.Run) { run.Data, run.Replace = "old", api.Run_REPLACE_STOP_FIRST })
+	shipped(l, "v2")
+	rotated(l, "main-2")
+	applyRun(l, false, func(run *api.Run) { run.Data = "new" })
+	baking(l, "v3")
+	rejected(l, rollbackBy(&api.RollbackRequest{Secret: "main"}), "run.data")
 }

@@ -354,10 +354,7 @@ func (s *State) barWithdrawn(svc *Service, last *api.Goal, decided *api.Stamp) (
 
 // recallLost treats the hosts that are to leave a release of the last goal as a rollback does, so that they take their turns.
 func (s *State) recallLost(svc *Service, last *api.Goal, decided *api.Stamp) {
-	var staying []*api.Release
-	for stage := range svc.Stages {
-		staying = append(staying, svc.RestingIn(stage)...)
-	}
+	staying := svc.stableReleases()
 	for _, a := range append(slices.Clone(last.GetAssignments()), &api.Assignment{Release: last.GetStable()}) {
 		stays := func(r *api.Release) bool { return r.GetId() == a.Release.Id }
 		if a.Release != nil && !fleet.IsCanaryGroup(a.Group) && svc.Running() == nil && !slices.ContainsFunc(staying, stays) {

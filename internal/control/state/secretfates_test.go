@@ -367,10 +367,13 @@ func TestALaterStagesVerdictLeavesAProgramThatIsToldItsPortOnTheNewOne(t *testin
 }
 
 func TestANewSecretDoesNotHideWhichHostsAnEarlyWaveHad(t *testing.T) {
-	l, rollout := withEarlyWave(t, func(spec *api.Service) {
+	l := withPasswords(t)
+	applyChanged(l, func(spec *api.Service) {
+		spec.Policy.WavesPercent = []float64{30, 100}
 		spec.Policy.IgnoreSilent = &api.IgnoreSilent{AfterMs: 600_000, Max: &api.Amount{Hosts: 1}}
 	})
-	l.Must(fail(rollout, api.Cause_CAUSE_STALLED))
+	l.Must(fail(baking(l, "v2"), api.Cause_CAUSE_STALLED))
+	l.Must(setSecret("main", "main-2"))
 	if settingsOpened(l); l.Svc().EarlyWaves.GetBuild() != BuildID("v2") {
 		t.Errorf("the early waves are %v", l.Svc().EarlyWaves)
 	}

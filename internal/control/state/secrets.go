@@ -118,8 +118,8 @@ func (s *State) dropSecrets(drop func(*api.Secret) bool) {
 	s.data.Secrets = slices.DeleteFunc(slices.Clone(s.data.Secrets), drop)
 }
 
-// liveSettings returns all the settings that a host could be told to run, or any host if it is nil. A nil service has none.
-func (svc *Service) liveSettings(host *api.Node) []*api.Run {
+// liveSettings returns all the settings that a host could be told to run. A nil service has none.
+func (svc *Service) liveSettings() []*api.Run {
 	if svc == nil {
 		return nil
 	}
@@ -130,17 +130,8 @@ func (svc *Service) liveSettings(host *api.Node) []*api.Run {
 	for _, change := range svc.unheldChanges() {
 		runs = append(runs, change.Run)
 	}
-	others := fleet.ShallowCopy(svc.Goal)
-	others.Assignments = slices.DeleteFunc(slices.Clone(others.Assignments), fleet.IsAhead)
-	for _, release := range slices.Concat(svc.Good(), svc.laterReleases(), fleet.Releases(others)) {
+	for _, release := range slices.Concat(svc.Good(), svc.laterReleases(), fleet.Releases(svc.Goal)) {
 		runs = append(runs, release.Run)
-	}
-	for _, stage := range svc.Stages {
-		for _, ahead := range stage.Ahead {
-			if host == nil || Hosts(ahead.Hosts).Contains(host.Number) {
-				runs = append(runs, ahead.Release.Run)
-			}
-		}
 	}
 	return runs
 }
@@ -154,7 +145,7 @@ func (svc *Service) usesSecret(secret *api.Secret) bool {
 	if svc != nil && svc.Loss != nil {
 		return true
 	}
-	return slices.ContainsFunc(svc.liveSettings(nil), func(run *api.Run) bool {
+	return slices.ContainsFunc(svc.liveSettings(), func(run *api.Run) bool {
 		return slices.ContainsFunc(fleet.SecretRefs(run), refersTo(secret.Id))
 	})
 }
@@ -201,7 +192,7 @@ func (svc *Service) secretsOn(host *api.Node) (refs []*api.SecretRef) {
 	if !fleet.Member(svc.Goal, host) {
 		return nil
 	}
-	for _, run := range svc.liveSettings(host) {
+	for _, run := range svc.liveSettings() {
 		refs = append(refs, fleet.SecretsOn(run, host)...)
 	}
 	return refs

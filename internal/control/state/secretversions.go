@@ -135,10 +135,8 @@ func (svc *Service) shutsOut(run, given *api.Run, secret string) bool {
 	return fleet.GivesSecretToMore(run, newest, secret)
 }
 
-// keepSecretsOf follows an operator's end of a running rollout. If its last wave has got healthy, the stage keeps its secrets.
-// What the stage cannot keep, single hosts do.
+// keepSecretsOf follows an operator's end of a running rollout. If its last wave has got healthy, hosts keep its secrets.
 func (s *State) keepSecretsOf(svc *Service, r *api.Rollout, cmd *api.Command) {
-	defer s.putAhead(svc, r, cmd)
 	stage := svc.Stages[r.StageIndex]
 	if !lastWaveHealthy(r, cmd) || len(stage.Good) == 0 {
 		return
@@ -244,6 +242,9 @@ func (s *State) rollBackSecret(svc *Service, cmd *api.Command, req *api.Rollback
 		return nil, err
 	}
 	hasIt := func(r *api.Release) bool { return versionIn(r.GetRun(), bad.Name).GetId() == bad.Id }
+	if err := svc.checkRunningKeepsData(cmd); err != nil && hasIt(svc.Running().Release) {
+		return nil, err
+	}
 	broughtOnlyIt := func(r *api.Rollout) bool { return hasIt(r.Release) && !hasIt(r.Previous) && changesOnlySecrets(r) }
 	change := svc.changeOf(bad.Id)
 	if change == nil {
@@ -277,11 +278,7 @@ func (s *State) rollBackSecret(svc *Service, cmd *api.Command, req *api.Rollback
 
 // versionsToSwap returns the newest version of a secret that hosts have, and the one that they had before.
 func (s *State) versionsToSwap(svc *Service, name string) (bad *api.SecretRef, previous *api.Secret, err error) {
-	for _, r := range svc.RestingIn(0) {
-		if ref := versionIn(r.GetRun(), name); ref != nil && ref.Version >= bad.GetVersion() {
-			bad = ref
-		}
-	}
+	bad = versionIn(svc.Stable().GetRun(), name)
 	if r := svc.Running(); r != nil && r.StageIndex == 0 {
 		bad = cmp.Or(versionIn(r.Release.Run, name), bad)
 	}

@@ -247,7 +247,6 @@ func (svc *Service) PendingSettings() *api.PendingSettings {
 		}
 	}
 	pending.Frozen = svc.FrozenBecause != ""
-	pending.HostsAhead = uint32(svc.hostsAhead(func(*api.Release) bool { return true }).GetCardinality())
 	for _, change := range svc.Changes {
 		newest := change.Secret != nil && slices.ContainsFunc(fleet.SecretRefs(svc.Spec.Run), refersTo(change.Secret.Id))
 		if newest && change.State == api.SettingsChange_STATE_REJECTED {

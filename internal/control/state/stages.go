@@ -218,12 +218,10 @@ func (svc *Service) setStages(next []*api.RolloutStage) {
 	if stable := svc.Stable(); stable != nil && stable.Id == at(last.Good, 0).GetId() { // It may be of a later commit.
 		last.Good = withRelease(last.Good, stable)
 	}
-	ahead := &api.StageRecord{Ahead: svc.Stages[0].Ahead}
 	svc.Stages = nil
 	for range max(1, len(next)) {
 		svc.Stages = append(svc.Stages, &api.StageRecord{
-			Ahead: proto.CloneOf(ahead).Ahead,
-			Good:  slices.Clone(last.Good), Reverted: slices.Clone(last.Reverted), Standing: slices.Clone(last.Standing), Named: slices.Clone(last.Named),
+			Good: slices.Clone(last.Good), Reverted: slices.Clone(last.Reverted), Standing: slices.Clone(last.Standing), Named: slices.Clone(last.Named),
 		})
 	}
 }
@@ -250,9 +248,6 @@ func (svc *Service) waveAssignment(r *api.Rollout) *api.Assignment {
 	stage := int(r.StageIndex)
 	a := svc.stageAssignment(stage, svc.WaveHosts)
 	a.Release, a.Fallback, a.OlderGood = r.Release, svc.StableIn(stage), svc.olderGoodIn(stage, r.Release, svc.StableIn(stage))
-	for _, ahead := range svc.Stages[stage].Ahead {
-		a.Follows = ahead.Release.Id
-	}
 	if InLastWave(r) && stage < svc.lastStage() {
 		a.Hosts = svc.Stages[stage].Hosts
 	} else {
@@ -265,7 +260,7 @@ func (svc *Service) waveAssignment(r *api.Rollout) *api.Assignment {
 // the gate behind it are done with, since it carries their changes.
 func (svc *Service) recordSuccess(r *api.Rollout) {
 	stage := int(r.StageIndex)
-	svc.Stages[stage].Good, svc.Stages[stage].Ahead = slices.Insert(svc.goodIn(stage), 0, r.Release), nil
+	svc.Stages[stage].Good = slices.Insert(svc.goodIn(stage), 0, r.Release)
 	svc.Stages[stage].Reverted = svc.withRevertedCommits(svc.goodIn(stage))
 	svc.leaveGate(r)
 	if stage < svc.lastStage() {

@@ -256,9 +256,6 @@ func (s *State) changeService(cmd *api.Command) Result {
 	rolledBack := running.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK
 	if rolledBack {
 		svc.stopHoldingWorkingSecrets(running, cmd)
-		if cause := running.Ending.Cause; cause == api.Cause_CAUSE_VERDICT || cause == api.Cause_CAUSE_STALLED {
-			s.returnAheadOf(svc, running)
-		}
 	}
 	s.refresh(svc)
 	if turnBack || RollsBack(cmd) || rolledBack {

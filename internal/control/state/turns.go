@@ -26,7 +26,7 @@ func (svc *Service) turnAssignments(stage int) []*api.Assignment {
 	if a.Release != nil {
 		a.Leaving, a.LeaveWithinMs = t.Leaving, t.EndsFleetMs-t.BeganFleetMs
 	}
-	return svc.withHostsAhead(stage, a)
+	return []*api.Assignment{a}
 }
 
 // beginTurns makes every host wait, when a rollout opens its first wave. Hosts that run nothing yet have nothing to lose.

@@ -76,14 +76,14 @@ func (d *realDay) tryToRead(ctx context.Context) error {
 		return err
 	}
 	commits, err1 := d.reader.ListCommits(ctx, &api.ListCommitsRequest{Service: dayService, Limit: 500})
-	err2 := d.readStages(ctx, &view)
+	stages, err2 := d.readStages(ctx, view.Service)
 	again, err3 := readView(ctx, d.reader)
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return err
 	} else if outlineOf(again) != outlineOf(view) {
 		return errors.New("it keeps changing")
 	}
-	d.waiting = nil
+	view.Stages, d.waiting = stages, nil
 	for _, c := range commits.Commits {
 		if c.Hold != nil || c.HoldOrder != nil {
 			d.waiting = append(d.waiting, c.Id)
@@ -118,23 +118,22 @@ func outlineOf(v told.View) string {
 }
 
 // readStages gets the signed goal from the relays, since the API shows only the first stage's releases.
-func (d *realDay) readStages(ctx context.Context, view *told.View) error {
-	service, shown := view.Service, view.Service.GetGoal()
-	view.Stages = slices.Repeat([]*api.GoodReleases{{Stable: shown.GetStable(), Fallback: shown.GetFallback()}}, max(1, len(service.Service.Stages)))
-	if len(view.Stages) == 1 && service.PendingSettings.GetHostsAhead() == 0 || service.AwaitsKeep || shown.GetStable() == nil {
-		return nil
+func (d *realDay) readStages(ctx context.Context, service *api.GetServiceResponse) ([]*api.GoodReleases, error) {
+	shown := service.GetGoal()
+	stages := slices.Repeat([]*api.GoodReleases{{Stable: shown.GetStable(), Fallback: shown.GetFallback()}}, max(1, len(service.Service.Stages)))
+	if len(stages) == 1 || service.AwaitsKeep || shown.GetStable() == nil {
+		return stages, nil
 	}
 	goal := &api.Goal{}
 	hosts, err := d.reader.ListHosts(ctx, &api.ListHostsRequest{})
 	signed := d.goals.Ask(ctx, dayService, d.bed.Admin.Servers(api.Role_ROLE_RELAY)).Newest
 	if err != nil || signed == nil || d.bed.Admin.Open(signed, goal) != nil || goal.Epoch != shown.Epoch {
-		return errors.Join(fmt.Errorf("the relays have goal %d, and not %d", goal.Epoch, shown.Epoch), err)
+		return nil, errors.Join(fmt.Errorf("the relays have goal %d, and not %d", goal.Epoch, shown.Epoch), err)
 	}
 	for _, h := range hosts.Hosts {
-		view.Stages[d.stageOf(h.Node.Region)] = told.GoodFor(goal, func(a *api.Assignment) bool { return state.Hosts(a.Hosts).Contains(h.Node.Number) })
+		stages[d.stageOf(h.Node.Region)] = told.GoodFor(goal, func(a *api.Assignment) bool { return state.Hosts(a.Hosts).Contains(h.Node.Number) })
 	}
-	view.Ahead = told.AheadIn(goal)
-	return nil
+	return stages, nil
 }
 
 func (d *realDay) stageOf(region string) int {
@@ -175,12 +174,8 @@ func (d *realDay) inspect(ctx context.Context) error {
 	var hosts []told.Host
 	for _, n := range d.bed.Nodes(host) {
 		h := told.Host{Name: n.Name, Stage: d.stageOf(n.Region)}
-		for _, r := range append(slices.Clone(d.view.Ahead), d.view.Stages[h.Stage].Stable) {
-			if h.Serves, err = d.releaseOn(ctx, n, r); err != nil {
-				return err
-			} else if h.Serves == r && r.GetBuild() == d.view.Stages[h.Stage].Stable.GetBuild() {
-				break
-			}
+		if h.Serves, err = d.releaseOn(ctx, n, d.view.Stages[h.Stage].Stable); err != nil {
+			return err
 		}
 		hosts = append(hosts, h)
 	}

@@ -79,7 +79,7 @@ func (d *dayRun) view() told.View {
 		return view
 	}
 	svc := d.service()
-	view.Rollouts, view.Ahead = svc.Rollouts, told.AheadIn(svc.Goal)
+	view.Rollouts = svc.Rollouts
 	view.Service = &api.GetServiceResponse{
 		Service: svc.Spec, ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause, AwaitsKeep: svc.Loss != nil,
 		FileVersion: svc.FileVersion, PendingSettings: svc.PendingSettings(), EarlierReleases: svc.EarlierReleases(),

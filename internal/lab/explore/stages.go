@@ -162,9 +162,7 @@ func (c *checker) noteJoined(cmd *api.Command) {
 	svc, o := c.w.service(), &c.order
 	o.joined[svc.Goal.GetFallback().GetId()] = true
 	for _, a := range svc.Goal.GetAssignments() {
-		if o.joined[a.Good.GetFallback().GetId()] = true; fleet.IsAhead(a) {
-			o.joined[a.Release.Id] = true
-		}
+		o.joined[a.Good.GetFallback().GetId()] = true
 	}
 	rollsBack := cmd.GetRollback() != nil || cmd.GetFail().GetCause() == api.Cause_CAUSE_VERDICT
 	for i, stage := range svc.Stages {

@@ -41,8 +41,6 @@ type Moment int
 // A View is what the API shows of the service at one moment. The model does not keep it.
 type View struct {
 	Service *api.GetServiceResponse
-	// Ahead is AheadIn of the signed goal.
-	Ahead []*api.Release
 	// Rollouts and Secrets are oldest first.
 	Rollouts []*api.Rollout
 	Secrets  []*api.Secret
@@ -53,7 +51,7 @@ type View struct {
 // GoodFor returns the stable release of a host's stage, and its fallback. listsHost reports whether an assignment names that host.
 func GoodFor(goal *api.Goal, listsHost func(*api.Assignment) bool) *api.GoodReleases {
 	for _, a := range goal.GetAssignments() {
-		if a.Good != nil && !isAhead(a) && (a.AllHosts || listsHost(a)) {
+		if a.Good != nil && (a.AllHosts || listsHost(a)) {
 			return a.Good
 		}
 	}
@@ -72,7 +70,7 @@ func (v View) rollout(id string) *api.Rollout {
 
 // releases returns those that some host may start.
 func (v View) releases() []*api.Release {
-	all := append([]*api.Release{v.Running().GetRelease()}, v.Ahead...)
+	all := []*api.Release{v.Running().GetRelease()}
 	for _, stage := range v.Stages {
 		all = append(all, stage.Stable, stage.Fallback)
 	}
@@ -94,7 +92,6 @@ type Model struct {
 	fates     map[string]fate
 	stages    []*api.GoodReleases
 	candidate *api.Release
-	ahead     []*api.Release
 	outline   string
 
 	receipts  []receipt
@@ -205,10 +202,6 @@ func (m *Model) follow(e event) {
 	m.checkSecretsOfGoal(e)
 	m.checkBuildsOfGoal(e)
 	m.stages, m.candidate = nil, proto.CloneOf(e.Running().GetRelease())
-	m.ahead = nil
-	for _, r := range e.Ahead {
-		m.ahead = append(m.ahead, proto.CloneOf(r))
-	}
 	for _, stage := range e.Stages {
 		m.stages = append(m.stages, proto.CloneOf(stage))
 	}

@@ -27,7 +27,7 @@ func (m *Model) AtRest(v View, reports Reports, hosts []Host) {
 	}
 	healthy := 0
 	for _, h := range hosts {
-		if stable := v.Stages[h.Stage].Stable; h.Serves.GetId() != stable.GetId() && !m.isAheadOf(v, h.Serves, stable) {
+		if stable := v.Stages[h.Stage].Stable; h.Serves.GetId() != stable.GetId() {
 			m.violate("host-off-its-goal", "%s serves the release of rollout %q, and not that of %q", h.Name, h.Serves.GetRollout(), stable.GetRollout())
 		}
 		if h.Serves != nil {

@@ -3,7 +3,6 @@ package told
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -87,37 +86,11 @@ func (m *Model) noteVersion(e event, request *api.SetSecretRequest) {
 	s.versions, s.changedAt, s.unsure = append(s.versions, &version{id: id, setAt: m.now, held: !request.RollOut}), m.now, false
 }
 
-func isAhead(a *api.Assignment) bool { return strings.HasPrefix(a.Group, "ahead-") }
-
-// AheadIn returns the releases that a goal gives to hosts which have kept the secrets of a rollout that an operator has ended.
-func AheadIn(goal *api.Goal) (releases []*api.Release) {
-	for _, a := range goal.GetAssignments() {
-		if isAhead(a) {
-			releases = append(releases, a.Release)
-		}
-	}
-	return releases
-}
-
-// isAheadOf reports whether the goal names a release for such hosts, and it differs from a stable one only by newer secrets.
-func (m *Model) isAheadOf(v View, r, stable *api.Release) bool {
-	named := slices.ContainsFunc(v.Ahead, func(ahead *api.Release) bool { return ahead.Id == r.GetId() })
-	return named && r.Build == stable.GetBuild() && len(settingsOf(r.Run).changedFrom(settingsOf(stable.Run))) == 0 &&
-		!slices.ContainsFunc(m.secretNames(), func(name string) bool {
-			ahead, others := m.versionIn(r, name), m.versionIn(stable, name)
-			return ahead != nil && others != nil && ahead.setAt < others.setAt
-		})
-}
-
 // newestGivenOut returns the newest version that any host was to run before the event at hand, or nil.
 func (m *Model) newestGivenOut(name string) *version {
 	newest := m.versionIn(m.candidate, name)
-	resting := slices.Clone(m.ahead)
 	for _, stage := range m.stages {
-		resting = append(resting, stage.Stable)
-	}
-	for _, r := range resting {
-		if v := m.versionIn(r, name); v != nil && (newest == nil || v.setAt > newest.setAt) {
+		if v := m.versionIn(stage.Stable, name); v != nil && (newest == nil || v.setAt > newest.setAt) {
 			newest = v
 		}
 	}

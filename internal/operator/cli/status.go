@@ -138,9 +138,6 @@ func describePending(p *api.PendingSettings) string {
 	if len(p.WithheldSecrets) > 0 {
 		outlook += fmt.Sprintf("; a secret (%s) goes out only with the newest file, which gives it to fewer hosts", strings.Join(p.WithheldSecrets, ", "))
 	}
-	if p.HostsAhead > 0 {
-		outlook += fmt.Sprintf("; a new secret stays assigned to %s, which `rollback --secret` would end", count(p.HostsAhead, "host"))
-	}
 	return fmt.Sprintf("pending settings (revision %d: %s), which %s", p.Revision, strings.Join(p.Changes, ", "), outlook)
 }
 
