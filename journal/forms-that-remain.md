@@ -5,7 +5,8 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | Bug | What remains |
 |---|---|
 | OP20 | After an emptied `--data`, an installed agent of 0.3.0 starts programs on empty folders if it then fails to upgrade itself. |
-| HO51 | If `--identity` is a mount point, homes are under `--volumes`, and no program with one starts while that disk hangs. |
+| OP61 | After an operator has moved a home's files for a change of user, a rollback starts the former release without them. A store that is named like a log is left behind. That is HO113. |
+| HO51 | If `--identity` and `--data` are both mounts, homes are under `--volumes`, and no program with one starts while that disk hangs. |
 | OP60 | The home of root does not count as data, nor does any under an agent that is not root. |
 | OP71 | Files that root restores are not handed over in an absolute folder of a `run.user`, or if none is among a folder's first 1,000. |
 | K1 | systemd still forces a reboot after 30 minutes. |

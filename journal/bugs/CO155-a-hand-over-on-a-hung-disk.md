@@ -6,7 +6,7 @@
 
 **Cause.** A thread that was writing the log could not end, so nor could the process, and the successor waits for that.
 
-**Fix.** A supervisor holds its log just before it gives way, and stays if a write hangs. The agent neither asks nor kills one that has a thread in an uninterruptible wait, which also covers those of 0.3.0, and asks as soon as that is over.
+**Fix.** A supervisor looks at its log just before it gives way, and stays if a write hangs. The agent neither asks nor kills one that has a thread in an uninterruptible wait, which also covers those of 0.3.0, and asks as soon as that is over.
 
 **Cost.** A supervisor of 0.3.0 whose disk begins to hang during its hand-over still stops its clients.
 

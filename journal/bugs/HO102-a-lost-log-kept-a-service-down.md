@@ -12,6 +12,6 @@
 
 **Test.** `TestAHomeIsNotMissedForAFileThatWasDeletedBeforeTheDrain` in internal/host/volume.
 
-**Later** the loss itself was made rarer. If `--identity` is a mount point, homes go under `--volumes`, which an agent with a mounted `--data` needs anyway (`TestAHomeIsWithTheVolumesIfTheIdentityIsAMountPoint`).
+**Later** the loss itself was made rarer. If both are mounts, homes go under `--volumes`, which an agent with a mounted `--data` needs anyway (`TestAHomeIsWithTheVolumesIfTheIdentityIsAMountPoint`).
 Without that flag no place is left: either mount may be emptied. A home within the identity would be deleted by the runbook's way of enrolling again. That a file has never been read shows nothing, since a store reads its log only at its next start.
 The cost is that of HO51, for such an agent only: if the disk of its volumes hangs, a service without data cannot be started either. A home that is lost with `--data` is worse.

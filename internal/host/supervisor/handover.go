@@ -93,8 +93,7 @@ func (s *supervisor) handOver(agent *session, origin string) {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	canExit, releaseLog := s.log.hold() // Nothing would serve while the successor waited for the disk to let this process go.
-	defer releaseLog()
+	canExit := s.log.works() // Nothing would serve while the successor waited for the disk to let this process go.
 	unchanged := canExit && s.isSettled() && s.serving == p && maps.Equal(s.fronts, fronts) && s.agent == agent && !agent.ended
 	if !unchanged {
 		return

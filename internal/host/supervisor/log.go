@@ -57,10 +57,11 @@ func (l *logFile) Write(text []byte) (int, error) {
 	return len(text), nil
 }
 
-// hold keeps further writes from beginning, and reports whether the last has ended. A process cannot exit while one hangs.
-func (l *logFile) hold() (ended bool, release func()) {
+// works reports whether the last write has ended. A process cannot exit while one hangs.
+func (l *logFile) works() bool {
 	l.mu.Lock()
-	return !l.hangs(), l.mu.Unlock
+	defer l.mu.Unlock()
+	return !l.hangs()
 }
 
 // hangs reports whether a write is under way that Write has given up waiting for. The caller holds mu.

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -24,23 +25,30 @@ func handOverRestored(dir string) {
 		return
 	}
 	seen, found := 0, false
-	_ = fs.WalkDir(root.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
-		if seen++; seen > restoreSample && !found {
-			return fs.SkipAll
+	var walk func(dir string)
+	walk = func(dir string) { // fs.WalkDir would read each folder whole.
+		names, err := root.OpenFile(dir, os.O_RDONLY|unix.O_DIRECTORY, 0)
+		if err != nil {
+			return
 		}
-		if err != nil || path == "." {
-			return nil
+		defer names.Close()
+		for ; found || seen < restoreSample; seen++ {
+			next, err := names.Readdirnames(1)
+			if err != nil {
+				return
+			}
+			path := filepath.Join(dir, next[0])
+			isOurFolder, wasRoots := takeFromRoot(root, path, folder.Sys().(*syscall.Stat_t))
+			if found = found || wasRoots; isOurFolder {
+				walk(path)
+			}
 		}
-		ours, wasRoots := takeFromRoot(root, path, folder.Sys().(*syscall.Stat_t))
-		if found = found || wasRoots; !ours && entry.IsDir() {
-			return fs.SkipDir
-		}
-		return nil
-	})
+	}
+	walk(".")
 }
 
 // takeFromRoot works on an open file, since a running program may put another at its path.
-func takeFromRoot(root *os.Root, path string, folder *syscall.Stat_t) (ours, wasRoots bool) {
+func takeFromRoot(root *os.Root, path string, folder *syscall.Stat_t) (isOurFolder, wasRoots bool) {
 	file, err := root.OpenFile(path, unix.O_PATH|unix.O_NOFOLLOW, 0)
 	if err != nil {
 		return false, false
@@ -52,6 +60,6 @@ func takeFromRoot(root *os.Root, path string, folder *syscall.Stat_t) (ours, was
 		return false, false
 	}
 	kind := stat.Mode & unix.S_IFMT
-	return true, stat.Uid == 0 && (kind == unix.S_IFDIR || kind == unix.S_IFREG && stat.Nlink == 1) &&
+	return kind == unix.S_IFDIR, stat.Uid == 0 && (kind == unix.S_IFDIR || kind == unix.S_IFREG && stat.Nlink == 1) &&
 		unix.Fchownat(int(file.Fd()), "", int(folder.Uid), int(folder.Gid), unix.AT_EMPTY_PATH) == nil
 }

@@ -33,9 +33,10 @@ func (k *Keeper) homesDir() string {
 	return k.IdentityDir + homesSuffix
 }
 
-// homesAreWithVolumes is true if nothing beside the identity folder is sure to last, and the operator has named a place that does.
+// homesAreWithVolumes is true if the homes would otherwise be in the data folder, and the operator has named a place that lasts.
 func (k *Keeper) homesAreWithVolumes() bool {
-	return k.VolumesDir != "" && isMountPoint(k.IdentityDir) && !isWithin(k.VolumesDir, k.IdentityDir) && !isWithin(k.VolumesDir, k.DataDir)
+	return k.VolumesDir != "" && isMountPoint(k.IdentityDir) && !onOneMount(filepath.Dir(k.IdentityDir), k.DataDir) &&
+		!isWithin(k.VolumesDir, k.IdentityDir) && !isWithin(k.VolumesDir, k.DataDir)
 }
 
 // usualHomesLast is false if the identity folder is a mount point, since a container's own files may be beside it. But if the data folder is

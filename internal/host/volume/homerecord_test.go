@@ -210,3 +210,11 @@ func TestAProgramWhoseHomeWasMovedReachesItAfterTheDataFolderWasEmptied(t *testi
 		t.Error("its home leads nowhere")
 	}
 }
+
+func TestAHomeThatLastsBesideTheIdentityNeedsNoOtherDisk(t *testing.T) {
+	k := newKeeper(t)
+	k.VolumesDir = t.TempDir()
+	if mountDisks(t, k.IdentityDir); isWithin(openHome(t, k), k.VolumesDir) {
+		t.Error("it is among the volumes")
+	}
+}

@@ -26,8 +26,8 @@ var caches = []string{".cache", ".npm", ".config/go/telemetry", ".java/fonts", "
 // logName matches the names of logs, also of rotated ones.
 var logName = regexp.MustCompile(`(^|[._-])log([.-][-_.0-9]+)?(\.gz)?$|^nohup\.out$`)
 
-// skeleton has the files with which useradd begins a home.
-const skeleton = "/etc/skel"
+// logins are the paths of a home that people write who log in as its user.
+var logins = regexp.MustCompile(`^\.(ssh/.*|viminfo|lesshst|[a-z]+_history|bashrc|profile|bash_profile|bash_logout|selected_editor)$`)
 
 // A Home is the folder that a program gets as $HOME. The zero value has no files.
 type Home struct {
@@ -105,7 +105,7 @@ func (h Home) NoteSetUp(ended time.Time) {
 		return false
 	})
 	if former, err := os.ReadFile(h.note); h.path != "" && (err != nil || !bytes.Equal(former, list)) {
-		_ = atomicfile.EnsureDir(filepath.Dir(h.note), 0o711)
+		_ = atomicfile.MkdirAll(filepath.Dir(h.note), 0o711)
 		_ = atomicfile.WriteFile(h.note, list, 0o600)
 	}
 }
@@ -147,6 +147,7 @@ func (h Home) findKeptFile(counts func(keptFile) bool) (found bool, unread error
 		return false, nil
 	}
 	var owner uint32
+	firstUse := h.firstUse()
 	_ = fs.WalkDir(os.DirFS(h.path), ".", func(path string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		if err == nil {
@@ -163,7 +164,8 @@ func (h Home) findKeptFile(counts func(keptFile) bool) (found bool, unread error
 		case entry.IsDir() && slices.Contains(caches, path):
 			return fs.SkipDir
 		case slices.Contains(caches, path) || strings.HasSuffix(path, ".pid") || info.Size() == 0 && isHidden(path):
-		case h.isKept(path, info, owner) && counts(keptFile{path, time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())}):
+		case h.owner != 0 && isHidden(path) && (logins.MatchString(path) || changedAt(info).Before(firstUse)):
+		case h.isKept(path, info, owner) && counts(keptFile{path, changedAt(info)}):
 			found = true
 			return fs.SkipAll
 		}
@@ -172,18 +174,34 @@ func (h Home) findKeptFile(counts func(keptFile) bool) (found bool, unread error
 	return found, unread
 }
 
-// isKept is true of a regular file that is not useradd's, and of a link that stands for files which have been moved: one that an operator has
+// firstUse returns when the home of one of the machine's users was first looked into. Its older hidden files are not a program's.
+func (h Home) firstUse() time.Time {
+	if h.owner == 0 {
+		return time.Time{}
+	}
+	mark := strings.TrimSuffix(h.note, ".set-up") + ".first.set-up"
+	if !isFile(mark) && atomicfile.MkdirAll(filepath.Dir(mark), 0o711) == nil {
+		_ = os.WriteFile(mark, nil, 0o600)
+	}
+	info, err := os.Stat(mark)
+	if err != nil {
+		return time.Now()
+	}
+	return info.ModTime()
+}
+
+func changedAt(info fs.FileInfo) time.Time {
+	return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
+}
+
+// isKept is true of a regular file, and of a link that stands for files which have been moved: one that an operator has
 // made, or that leads to a folder of the home's owner.
 func (h Home) isKept(path string, info fs.FileInfo, owner uint32) bool {
 	if info.Mode().Type() == fs.ModeSymlink {
 		target, err := os.Stat(filepath.Join(h.path, path))
 		return ownerOf(info) != owner || err == nil && target.IsDir() && ownerOf(target) == owner
 	}
-	if !info.Mode().IsRegular() || h.owner == 0 {
-		return info.Mode().IsRegular()
-	}
-	original, err := os.Stat(filepath.Join(skeleton, path))
-	return err != nil || original.Size() != info.Size()
+	return info.Mode().IsRegular()
 }
 
 func isHidden(path string) bool {

@@ -74,11 +74,36 @@ func TestALinkToFilesThatWereMovedPutsAHomeInUse(t *testing.T) {
 
 func TestTheHomeOfAMachinesUserCountsOnlyIfItIsThatUsersOwn(t *testing.T) {
 	needRoot(t)
-	home := Home{path: writeOrders(t, t.TempDir()), owner: 5001}
+	home := Home{path: writeOrders(t, t.TempDir()), note: t.TempDir() + "/user.set-up", owner: 5001}
 	if home.HasKeptFiles() || UsersHome(t.TempDir(), "root") != (Home{}) {
 		t.Error("root's folder counts")
 	}
 	if do(t, os.Chown(home.path, 5001, -1)); !home.HasKeptFiles() {
 		t.Error("the user's does not")
+	}
+}
+
+func TestAUsersLoginAndOlderHiddenFilesShowNoStore(t *testing.T) {
+	needRoot(t)
+	home := Home{path: t.TempDir(), note: t.TempDir() + "/user.set-up", owner: 5001}
+	write := func(name string) { do(t, os.WriteFile(home.path+"/"+name, []byte("17"), 0o600)) }
+	do(t, os.Chown(home.path, 5001, -1), os.Mkdir(home.path+"/.ssh", 0o700))
+	write(".gitconfig")
+	time.Sleep(50 * time.Millisecond) // Files get their times from a coarse clock.
+	home.HasKeptFiles()
+	if write(".ssh/authorized_keys"); home.HasKeptFiles() {
+		t.Error("they count")
+	}
+	if write(".dump"); !home.HasKeptFiles() {
+		t.Error("a later dump does not")
+	}
+}
+
+func TestANoteLeavesTheModeOfAHomesParent(t *testing.T) {
+	parent := t.TempDir()
+	do(t, os.Chmod(parent, 0o770))
+	OwnHome(parent + "/home").NoteSetUp(time.Now())
+	if info, _ := os.Stat(parent); info.Mode().Perm() != 0o770 {
+		t.Errorf("it has become %v", info.Mode())
 	}
 }

@@ -62,8 +62,11 @@ func TestAnAgentThatMayMissFoldersUpgradesItselfBeforeItsFirstStart(t *testing.T
 		"of this version":             {own: &api.HostToRelay{FindsFolders: true}, permitted: true},
 		"that remembers a start":      {own: &api.HostToRelay{Report: says("web", api.Fact_KIND_STARTED, "r1")}, permitted: true},
 		"that cannot upgrade":         {own: &api.HostToRelay{Report: says(fleet.AgentService, api.Fact_KIND_FAILURES, "")}, permitted: true},
-		"that is the assigned one":    {own: &api.HostToRelay{Report: upgraded}, permitted: true},
-		"in a fleet of such agents":   {own: &api.HostToRelay{}, neighbour: &api.HostToRelay{Report: upgraded}, permitted: true},
+		"that has no room for it": {
+			own: &api.HostToRelay{Report: &api.Report{Number: 1, Services: []*api.ServiceReport{{Service: fleet.AgentService, Trouble: "cannot fetch build 1: no space"}}}}, permitted: true,
+		},
+		"that is the assigned one":  {own: &api.HostToRelay{Report: upgraded}, permitted: true},
+		"in a fleet of such agents": {own: &api.HostToRelay{}, neighbour: &api.HostToRelay{Report: upgraded}, permitted: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t)

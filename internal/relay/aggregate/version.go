@@ -44,6 +44,9 @@ func (r *Relay) upgradesFirst(h *Host, report *api.Report, service string) bool 
 		return false
 	}
 	for _, s := range report.GetServices() {
+		if s.Service == fleet.AgentService && strings.HasPrefix(s.Trouble, "cannot fetch build") { // as version 0.3.0 words it
+			return false
+		}
 		for _, f := range s.Facts {
 			hasRunHere := s.Service == service && (f.Kind == api.Fact_KIND_STARTED || f.Kind == api.Fact_KIND_SERVES || f.Kind == api.Fact_KIND_HEALTHY)
 			cannotUpgrade := s.Service == fleet.AgentService && f.Kind == api.Fact_KIND_FAILURES && f.Subject == agent.Rollout
