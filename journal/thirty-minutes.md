@@ -55,6 +55,18 @@ The runs of `slow-builds` came before one last mend. That mend came from seed 1 
 - Canaries run trees that are not on the branch, and are nearly always busy.
 - A builder takes each waiting commit out with git, which is a few calls for each. That has not been timed on a large repository.
 
+## On real processes
+
+`knownbugs/finds/train-fixes-2/thirty-minutes.py` plays three cases on nine hosts, six of them canaries, with bakes of 3 s. Each was run once, on three shared cores.
+
+| Case | The slowest sound commit | What stands for 30 minutes |
+|---|--:|--:|
+| Three faults in ten commits hide one another behind builds of 10 s | 42 s | 90 s |
+| A fault shows after 1.6 bakes | 58 s | 165 s |
+| A build never gets ready, with a `start_timeout` of 15 s | 42 s | 480 s |
+
+The limits have 30 s for fetches and starts, which do not scale. Builds are too short there for probes, and canaries catch the build that never gets ready, so the wait for its verdict in a wave is not shown. Rebooting hosts cannot be scaled down: a success may lack one host only among 200 or more.
+
 ## What is left
 
 [knownbugs/M3](../knownbugs/M3) has the rest. On real processes, probes have had one small run, of five commits, which held a late fault before any counted host ran it. Rebooting hosts have only been simulated.

@@ -12,12 +12,9 @@ A rollout keeps the policy with which it was accepted.
 
 ## Fix
 
-A comparison that has had no data gives way to the file's present one of the same name. One that has had data stays, since a pipeline may have applied a query that is meant for the next build.
-
-## Cost
-
-A new leader knows only of the data that it has seen itself.
+The first try let a comparison without data give way to the file's present one. That let a bad build succeed ([TR133](TR133-a-rollout-took-the-next-builds-comparison.md)), and was undone: a mended query and one that is meant
+for the next build look the same. So the rollout keeps its own. What it waits for now says so and names `abort`, and the runbook's advice is corrected. The tester's script, which wants the new query taken, still shows.
 
 ## Test
 
-`TestARolloutTakesAMendedQueryOnlyIfItsOwnHasNoData` in internal/control/rollout.
+`TestARolloutKeepsItsComparisonsAndSaysSo` in internal/control/rollout.

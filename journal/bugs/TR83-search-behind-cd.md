@@ -24,4 +24,4 @@ None.
 
 ## Later
 
-A call of a function whose one line only greps, or looks something up, now counts as that line: `TestAFunctionThatOnlySearchesMayFindNothing`. In a longer function, a status of 1 may be any of its commands', and is a failure like any other.
+A call of a function whose one line only greps may now find nothing: `TestAFunctionThatOnlySearchesMayFindNothing`. In a longer function, a status of 1 may be any of its commands', and is a failure like any other.

@@ -157,8 +157,17 @@ func (t *term) pauseForBaseline(svc *state.Service, stage int) wait {
 func (p *progress) outageMayExplainComparison() bool {
 	// An early wave tends to take the same hosts as the one before it, and so inherits its marks.
 	marked := !hasFreshBaseline(p.svc, p.Rollout) && slices.ContainsFunc(p.Policy.Comparisons, seesEarlierBuilds)
-	hasControl := !state.InLastWave(p.Rollout) && !slices.ContainsFunc(p.policy.Comparisons, p.comparesWithThePast) && !p.limits.mayBeBrokenBeside() && !marked
+	hasControl := p.failedBesideOldHosts() && !p.limits.mayBeBrokenBeside() && !marked
 	return p.isSparedAsFirst() || !hasControl && !(p.followsPause() && p.limits.keptAlone())
+}
+
+func (p *progress) failedBesideOldHosts() bool {
+	for i, c := range p.comparisons {
+		if c.badInARow >= badFindings && !p.comparesWithThePast(p.policy.Comparisons[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // followsPause reports whether the rollout's commits have stalled before, and the stable release has since run alone for so long that

@@ -1,6 +1,7 @@
 package rollout_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -59,25 +60,41 @@ func TestAWallClockThatIsSetBackDoesNotMoveTheBaselineIntoTheRollout(t *testing.
 	}
 }
 
-func TestARolloutTakesAMendedQueryOnlyIfItsOwnHasNoData(t *testing.T) {
-	for _, accepted := range []string{"misspelt", "sound"} {
-		r := newGaugeRig(t, byRatio, 20*time.Second, neverHigh)
-		r.compare = func(q *rollout.Analysis) rollout.Finding {
-			if q.Query == "$hosts sound" {
-				return rollout.Finding{Result: rollout.Good}
-			}
+func TestARolloutKeepsItsComparisonsAndSaysSo(t *testing.T) {
+	r := newGaugeRig(t, byRatio, 20*time.Second, neverHigh)
+	own := rollout.Finding{}
+	r.compare = func(q *rollout.Analysis) rollout.Finding {
+		if q.Query != byRatio.Query {
 			return rollout.Finding{}
 		}
-		r.applyChange(func(s *api.Service) { s.Policy.Comparisons[0].Query = "$hosts " + accepted })
-		v2 := r.ship("v2")
-		r.runFor(30 * time.Second)
-		r.applyChange(func(s *api.Service) {
-			s.Policy.Comparisons[0].Query = "$hosts " + map[string]string{"misspelt": "sound", "sound": "of the next build"}[accepted]
-		})
-		if r.runFor(2 * time.Minute); r.Svc().Rollout(v2.Id).Ending.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
-			t.Errorf("a rollout that began with the query %q is waiting for %s", accepted, r.waitingFor())
-		}
+		return own
 	}
+	v2 := r.ship("v2")
+	r.runFor(time.Minute)
+	r.applyChange(func(s *api.Service) {
+		s.Policy.Comparisons[0].Query, s.Policy.Comparisons[0].PassIfMissing = "$hosts of the next build", true
+	})
+	if r.runFor(time.Minute); !strings.Contains(r.waitingFor(), "count only from the next rollout") {
+		t.Errorf("it is waiting for %q", r.waitingFor())
+	}
+	own.Result = rollout.Bad
+	wantCause(t, r.ending(v2), api.Cause_CAUSE_VERDICT)
+}
+
+func TestAQueryByBuildSparesNoSettingsThatFailBesideTheOldHosts(t *testing.T) {
+	r := newGaugeRig(t, byRatio, 20*time.Second, neverHigh)
+	r.compare = func(q *rollout.Analysis) rollout.Finding {
+		if q.Name == byRatio.Name {
+			return rollout.Finding{Result: rollout.Bad}
+		}
+		return rollout.Finding{Result: rollout.Good}
+	}
+	r.applyChange(func(s *api.Service) {
+		byBuild := fleet.ShallowCopy(byRatio)
+		byBuild.Name, byBuild.Query = "latency", "latency{build='$build'}[$window]"
+		s.Run.Env, s.Policy.Comparisons = map[string]string{"MODE": "bad"}, append(s.Policy.Comparisons, byBuild)
+	})
+	wantCause(t, r.ending(r.ship("c1")), api.Cause_CAUSE_VERDICT)
 }
 
 func TestAQueryByBuildDoesNotCompareNewSettingsWithThemselves(t *testing.T) {

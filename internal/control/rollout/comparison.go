@@ -73,7 +73,6 @@ type comparisonState struct {
 	answered  *Analysis // the latest that has been answered
 	finding   Finding   // the answer to it
 	badInARow int       // a Missing result neither adds to this nor resets it
-	hadData   bool
 	wasBad    bool
 	// lastWasBad is about the latest result that was not Missing, which may be an earlier leader's.
 	lastWasBad bool
@@ -81,7 +80,7 @@ type comparisonState struct {
 
 func (c *comparisonState) record(analysis *Analysis, f Finding) {
 	c.running = nil
-	c.answered, c.finding, c.hadData = analysis, f, c.hadData || f.Result != Missing
+	c.answered, c.finding = analysis, f
 	switch f.Result {
 	case Bad:
 		c.badInARow++
@@ -159,25 +158,13 @@ func (b *bake) findings() (findings []string) {
 	return findings
 }
 
-// takeMendedComparisons replaces a comparison that the rollout waits for in vain, if the service's file has another of that name by now.
-// One that has data stays as it was when the rollout was accepted, since the new one may be meant for the next build.
-func (p *progress) takeMendedComparisons() {
-	for i, spec := range p.policy.Comparisons {
-		c, stated := &p.comparisons[i], p.svc.Spec.Policy.GetComparisons()
-		j := slices.IndexFunc(stated, func(other *api.Comparison) bool { return other.Name == spec.Name })
-		waits := c.answered != nil && c.running == nil && c.finding.Result == Missing && !c.hadData && !c.lastWasBad && !spec.PassIfMissing
-		if j < 0 || !waits || proto.Equal(spec, stated[j]) {
-			continue
-		}
-		p.policy, *c = fleet.ShallowCopy(p.policy), comparisonState{}
-		p.policy.Comparisons = slices.Clone(p.policy.Comparisons)
-		p.policy.Comparisons[i] = stated[j]
-		for _, check := range p.limits {
-			if check.index == i {
-				check.limit = withoutRatio(stated[j])
-			}
-		}
+// adviceOnChangedComparisons continues the line of a rollout that waits for a comparison, if the service's file has others by now.
+// The rollout keeps its own, since those may be meant for the next build.
+func (p *progress) adviceOnChangedComparisons() string {
+	if slices.EqualFunc(p.policy.Comparisons, p.svc.Spec.Policy.GetComparisons(), func(a, b *api.Comparison) bool { return proto.Equal(a, b) }) {
+		return ""
 	}
+	return fmt.Sprintf("; the file's present comparisons count only from the next rollout, and `fleetwave abort %s` ends this one", p.Service)
 }
 
 // recordedAsBad returns the comparisons whose last result was bad, by the replicated state.

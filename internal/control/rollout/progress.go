@@ -105,7 +105,6 @@ func (p *progress) observe(svc *state.Service) {
 	p.failures = p.reports.failures(p.Service, p.Id)
 	p.fetched = p.fetched || count(p.holding) >= state.Needed(p.Rollout)
 
-	p.takeMendedComparisons()
 	p.gatherEvidence()
 	p.noteCopies()
 	p.noteWitnesses()

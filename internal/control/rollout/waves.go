@@ -172,7 +172,7 @@ func (p *progress) finishWave() (d decision, finished bool) {
 		return d, false
 	}
 	if pending := p.pendingComparison(bakeEnds, (*api.Comparison).GetPassIfMissing); pending != "" {
-		return decision{wait: waitf("the comparison %s after %s", pending, name)}, false
+		return decision{wait: waitf("the comparison %s after %s%s", pending, name, p.adviceOnChangedComparisons())}, false
 	}
 	if until, waits := p.waitsForTraffic(bakeEnds); waits {
 		return decision{wait: waitf("a verdict from the traffic of %s", name).until(until)}, false

@@ -60,6 +60,10 @@ func (svc *Service) wentBackFrom(c *api.Commit) bool {
 }
 
 func (s *State) holdCommit(svc *Service, by string, order *api.CommitOrder) error {
+	if svc.Loss != nil {
+		return reject(Conflict, "decisions about %[1]s may have been lost, so it is not known whether that commit has shipped: "+
+			"run `fleetwave freeze %[1]s` and `fleetwave keep %[1]s`, and then try again", svc.Name())
+	}
 	if c, _ := svc.FindCommit(order.Commit); order.Reason != "" && svc.wentBackFrom(c) {
 		svc.ShippedSeq = c.Seq - 1
 		for _, later := range svc.Queue() {

@@ -150,3 +150,19 @@ func TestAChangeOfSourceIsNoForcePush(t *testing.T) {
 		}
 	}
 }
+
+func TestNoCommitIsHeldWhileItMayHaveShipped(t *testing.T) {
+	l := reverting(t, 10)
+	shipByTrain(l, "sound")
+	l.Merge("risky")
+	l.Built("risky")
+	last := restoredAfter(l, func() {
+		shipByTrain(l, "risky")
+		shipped(l, "sound")
+	})
+	rejected(l, holdOrder("risky"), "fleetwave keep")
+	l.Must(keepOf(last, &api.KeepRequest{}))
+	if l.Must(holdOrder("risky")); !l.Entry("risky").Out {
+		t.Errorf("the commit is %v", l.Svc().CommitByID("risky"))
+	}
+}

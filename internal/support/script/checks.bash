@@ -5,7 +5,7 @@ fleetwave_echo_like_sh() { [[ $(sh -c 'echo "\\n"') ]] || shopt -s xpg_echo; }
 
 # Does so for one command.
 fleetwave_once_like_sh() {
-	local status=0
+	{ local - status=0 && set +x; } 2>/dev/null # A trace would go wherever that command's errors do.
 	shopt -q xpg_echo && { "$@"; return; }
 	fleetwave_echo_like_sh
 	"$@" || status=$?

@@ -279,7 +279,7 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 	}
 	isPredicate := isTest(stmt) && !p.asserted && (p.tested || p.last && p.asked)
 	isAnswer := isPredicate && (p.asked || p.noted) || !isTest(stmt) && p.last && (p.asked || p.tested && !p.ignored && answers(stmt))
-	mustAnswer := isAnswer && slices.ContainsFunc(found, func(s substitution) bool { return !s.isProbe(c.functions) })
+	mustAnswer := isAnswer && slices.ContainsFunc(found, func(s substitution) bool { return !s.isProbe() })
 	if len(found) == 0 || isPredicate && !mustAnswer || len(found) == 1 && isAssignment(stmt) {
 		for _, s := range found {
 			inside := p.subshell()
@@ -292,7 +292,7 @@ func (c *checker) statement(stmt *syntax.Stmt, p place) {
 	number := start(stmt)
 	c.insert(afterNegation(stmt), fmt.Sprintf(` { fleetwave_expand %d "$_" && : "$_"; `, number))
 	for _, s := range found {
-		if mustAnswer && s.isProbe(c.functions) {
+		if mustAnswer && s.isProbe() {
 			continue
 		}
 		for _, member := range pipeline(s.steps()[len(s.steps())-1]) {

@@ -447,7 +447,8 @@ func TestAFunctionThatOnlySearchesMayFindNothing(t *testing.T) {
 	for body, want := range map[string]string{
 		"grep TODO /dev/null":              "end",
 		"grep TODO /dev/null | grep -v ok": "end",
-		"ls /nowhere":                      "end",
+		"ls / | sh -c false":               fails,
+		"false 2>/dev/null":                fails,
 		"grep TODO /nowhere":               fails,
 		"false | grep TODO":                fails,
 		"false; grep TODO /dev/null":       fails,
@@ -482,7 +483,7 @@ func TestAJobThatOutlivesATrapIsJudgedByItsStatus(t *testing.T) {
 func TestAnEscapeInOneEchoChangesNoOthersData(t *testing.T) {
 	bySh, _ := exec.Command("sh", "-c", `echo "a\tb"`).Output()
 	echoed := strings.Join(strings.Fields(string(bySh)), " ")
-	for _, line := range []string{`echo "a\tb"`, `>&1 x=1 echo 'a\tb' | cat`, `f() { echo "a\tb$(true)"; }; f`, `echo $(echo "a\tb")`} {
+	for _, line := range []string{`echo "a\tb"`, `set -x; echo "a\tb" 2>&1`, `>&1 x=1 echo 'a\tb' | cat`, `f() { echo "a\tb$(true)"; }; f`, `echo $(echo "a\tb")`} {
 		if got, want := run(t, line+`; echo "$(printf 'a\134nb')"`, Build), echoed+` a\nb`; got != want {
 			t.Errorf("%q gave %q, want %q", line, got, want)
 		}
@@ -495,6 +496,8 @@ func TestToSleepDoesNotDealWithTheFailureOfALastTry(t *testing.T) {
 		"for c in false false; do $c && break || { echo $?; sleep 0; }; done":               "1 1 fails",
 		"for c in false; do $c && break || (echo again && sleep 0); done":                   "again fails",
 		"f() { for c in false; do $c && return 0 || sleep 0; done; }; f":                    fails,
+		"for c in false true; do $c && break || false && break || sleep 0; done":            "end",
+		"for c in 1; do false && break || sleep 0; if true; then break; fi; done":           "end",
 		"for c in false true false; do $c && break || sleep 0; done":                        "end",
 		"for c in false true; do $c | cat && { echo got; break; } || sleep $(echo 0); done": "got end",
 		"for c in false true; do $c $(echo a) && break || sleep 0; done":                    "end",

@@ -126,7 +126,10 @@ func lastOf(stmts ...*syntax.Stmt) *syntax.Stmt {
 
 // retries reports whether a statement is a loop with such a line.
 func retries(stmt *syntax.Stmt, jumps ...string) bool {
-	isTry := func(line *syntax.Stmt) bool { return isTry(line, jumps...) }
+	// After || the shell takes a failure as dealt with. That stands if the loop has another way out, which may be a success.
+	isTry := func(line *syntax.Stmt) bool {
+		return isTry(line, jumps...) && (binary(line, syntax.OrStmt) == nil || waysOut(stmt) == 1)
+	}
 	switch loop := stmt.Cmd.(type) {
 	case *syntax.ForClause:
 		return slices.ContainsFunc(loop.Do, isTry)
@@ -134,6 +137,17 @@ func retries(stmt *syntax.Stmt, jumps ...string) bool {
 		return slices.ContainsFunc(loop.Do, isTry)
 	}
 	return false
+}
+
+// waysOut counts the commands in a loop that may leave it, or skip the rest of a round.
+func waysOut(loop *syntax.Stmt) (n int) {
+	syntax.Walk(loop, func(node syntax.Node) bool {
+		if stmt, ok := node.(*syntax.Stmt); ok && calls(stmt, "break", "return", "continue") {
+			n++
+		}
+		return true
+	})
+	return n
 }
 
 // needsNoCheck reports whether a statement cannot fail, has its checks inside it, or deals with its own failure.
@@ -431,9 +445,9 @@ func (s substitution) mayFail() bool {
 }
 
 // isProbe reports whether a substitution asks for something that may well not be there.
-func (s substitution) isProbe(f functions) bool {
+func (s substitution) isProbe() bool {
 	steps := slices.DeleteFunc(s.steps(), func(step *syntax.Stmt) bool { return calls(step, "cd") })
-	return len(steps) == 1 && f.looksUp(steps[0])
+	return len(steps) == 1 && isProbe(steps[0])
 }
 
 var (
