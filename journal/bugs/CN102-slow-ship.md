@@ -20,3 +20,6 @@ The order is now refused, with both meanings, if its giver began that upload in 
 with somebody who is, must repeat the order with `--rollout`. The test is `state.TestARollbackIsRefusedIfItsGiverMayMeanAnUpload`.
 
 Anybody else's order acts on what `status` shows, since each of a busy service's rollbacks would otherwise be refused. `knownbugs/run CN102` shows it.
+
+A tester (a model) found that the refusal advised a freeze, which did not lift it, and an interruption that had already happened (CO175). A frozen service's rollback is no longer refused, and the words allow for an upload that has broken off.
+That one is still refused, since the controllers cannot tell it from a slow one, and Ctrl-C followed by `rollback` is the likeliest way to bar the sound build.

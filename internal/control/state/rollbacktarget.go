@@ -151,16 +151,17 @@ func (s *State) checkBarsNothingUnseen(svc *Service, bad *api.Rollout, f fault) 
 }
 
 // checkMeansNoUpload refuses a rollback that names nothing, if its giver may mean a ship of their own that has yet to order its rollout.
+// One that has been interrupted looks the same, and may be meant as well. A freeze stops it either way.
 func (s *State) checkMeansNoUpload(svc *Service, cmd *api.Command, bad *api.Rollout) error {
-	if req := cmd.GetRollback(); req.Rollout != "" && !cmd.RolloutPinned || req.Stage != "" || svc.BuildsElsewhere() {
+	if req := cmd.GetRollback(); req.Rollout != "" && !cmd.RolloutPinned || req.Stage != "" || svc.BuildsElsewhere() || svc.FrozenBecause != "" {
 		return nil
 	}
 	for _, b := range svc.Builds {
 		begun := b.Registered.GetFleetMs()
 		recent := begun >= bad.Accepted.FleetMs && s.now() < fleet.Millis(begun)+uploadMayBeMeantFor
 		if recent && b.RegisteredBy == cmd.By && len(b.Stores)+len(b.AbsentStores) == 0 && b.Id != bad.Release.Build {
-			return reject(Conflict, "your upload of build %s has not finished, so no host has that, and a rollback now would undo rollout %s, of %s. "+
-				"To do that, run `fleetwave rollback %s --rollout %[2]s`; to keep the upload from shipping, interrupt it or run `fleetwave freeze %[4]s`",
+			return reject(Conflict, "your upload of build %s is under way or has broken off, so no host has that, and a rollback now would undo rollout %s, of %s. "+
+				"To do that, run `fleetwave rollback %s --rollout %[2]s`; an upload that is interrupted needs no rollback",
 				fleet.Short(b.Id), bad.Id, fleet.DescribeRelease(bad.Release, bad.Previous), svc.Name())
 		}
 	}

@@ -378,3 +378,12 @@ func TestANewSecretDoesNotHideWhichHostsAnEarlyWaveHad(t *testing.T) {
 		t.Errorf("the early waves are %v", l.Svc().EarlyWaves)
 	}
 }
+
+func TestTheStableBuildTakesNoHeldFileFromTheRolloutThatItOvertakes(t *testing.T) {
+	l := withPasswords(t)
+	applyRun(l, false, mode("held"))
+	baking(l, "v2")
+	if shippedAgain(l, "v1"); l.Svc().Stable().Run.Env["MODE"] != "" {
+		t.Error("the old build has the held file")
+	}
+}

@@ -120,13 +120,15 @@ func (svc *Service) unheldChanges() []*api.SettingsChange {
 }
 
 // changesFor returns the changes that go out with a build that an operator ships. Held ones wait for another build than the stable one,
-// unless this order would take them away from hosts that all have them.
+// unless this order would take a new secret or data folder away from hosts that all have it.
 func (svc *Service) changesFor(build string, cmd *api.Command) []*api.SettingsChange {
 	if build != svc.Stable().GetBuild() || !cmd.GetStartRollout().LeaveHeld {
 		return svc.waitingChanges()
 	}
+	r, stable := svc.Running(), svc.Stable().GetRun()
+	mustStay := lastWaveHealthy(r, cmd) && (fleet.HasOlderSecret(stable, r.Release.Run) || fleet.MovedData(stable, r.Release.Run) != "")
 	return svc.mayGoTogether(newestWaiting(slices.DeleteFunc(slices.Clone(svc.Changes), func(change *api.SettingsChange) bool {
-		return isHeld(change) && !(svc.carrying(change) && lastWaveHealthy(svc.Running(), cmd))
+		return isHeld(change) && !(svc.carrying(change) && mustStay)
 	}))...)
 }
 

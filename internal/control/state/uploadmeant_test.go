@@ -16,6 +16,10 @@ func TestARollbackIsRefusedIfItsGiverMayMeanAnUpload(t *testing.T) {
 			l.Must(&api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: BuildID("next"), Stores: []string{"store-a"}}}})
 			return rollback()
 		},
+		"the service is frozen": func(l *Log, _ string) *api.Command {
+			l.Must(&api.Command{Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "an outage"}}})
+			return rollback()
+		},
 		"somebody else gives it": func(*Log, string) *api.Command {
 			order := rollback()
 			order.By = "bob"
