@@ -27,19 +27,14 @@ To wait for every store then would let one dead store stop a fleet whose control
 The term ends, and the next begins as after a restore. Controllers that start with no store to ask also mind a relay's newer goal, as a single one did.
 A mark that the log has compacted away may not be recognised. The first mark of each term takes one more round trip, and a stolen relay can force one `keep` after such a start.
 The test is `TestAStoreThatReturnsShowsThatMostDisksWereOld`, in virtual time.
-## A majority that has rebooted waits for a store
+## Built, landed and undone: a majority that has rebooted waits for a store
 
-The tries above let three tests decide, which asked for a leader where an old disk cannot be ruled out. P10 outranks P1, so those tests were wrong, and they now ask for the wait and for a leader once a store is back.
+If most voters could not vouch for their own disks, and nobody led, they waited for one store's mark even if all of them answered. A controller told its peers if only its process had restarted, so that it was not counted.
+On real processes that closed `M44-most-disks-are-old.py`. What was left needed a store that had missed the decision too (`CASE=stale`). Four fault tests that ask for a leader in that position were replaced, since P10 outranks P1.
 
-**Fix.** If most voters cannot vouch for their own disks, and nobody leads, they wait for one store's mark even if all of them answer. A controller tells its peers if only its process has restarted, so that it is not counted.
-A leader goes on minding the relays' goals until every store has agreed with its log, and not only the first.
+It was undone for a new bug that takes no fault at all. Controllers that start before any store had no leader, unless a record in memory vouched for them. That is so after a reboot of all, and for the data of every release:
+`TestTheDataOfEveryReleaseStillOpens` failed for all three. With the stores down, such a fleet could also order no rollback. The four tests are back as they were.
 
-**Tried and dropped: waiting for every store.** That loses no decision of which any node still has a record. But one store that has long been dead would then stop every fleet after a power cut, until an `overrule`, which loses decisions itself.
-`TestNothingShownIsLost` stalled in two schedules, one of them without any old disk.
+To wait for every store was tried too. It loses no decision of which any node has a record, but one store that has long been dead would stop a fleet after any power cut. `TestNothingShownIsLost` stalled in two schedules, one without any old disk.
 
-**What is left.** The store that answers had missed the decision too, and every store that has it is down. In one history that other store has a later mark, and in the other it was dead all along. Every node that is up has the same disk in both.
-`knownbugs/run M44` shows it, and so does `CASE=stale` of the script.
-
-**Cost.** If most controllers reboot together while every store is down, there is no leader, and so no rollback, until one store is back or they are overruled. A restart of the processes alone costs nothing, if `/run` is in memory.
-
-**Test.** `TestAMajorityThatHasRebootedWaitsForAStore`, `TestOneRebootAmongRestartedProcessesNeedsNoStore`, and `M44-most-disks-are-old.py`.
+So a fix exists, and its price is a leader after a cold start without stores. It would need an upgrade step, and the other fault tests run against it.

@@ -88,7 +88,7 @@ type bootDecision struct {
 	// whyWait is set if the controller may not start yet. inGrace is set too if it is only waiting out a grace period.
 	whyWait string
 	inGrace bool
-	// unchecked means that all the disks that were asked may be old, and that a store which could tell has not.
+	// unchecked means that all the disks that were asked may be old, and that no store could tell.
 	unchecked bool
 	// peersSlowness is about how long the others took to write a fence, if that was unusually long.
 	peersSlowness time.Duration
@@ -161,7 +161,7 @@ func decideBoot(e evidence) bootDecision {
 		if slices.Contains(voters, name) && !genesis.below(lastOf(s)) {
 			empty++
 		}
-		if slices.Contains(voters, name) && !s.Sound && !s.Whole {
+		if slices.Contains(voters, name) && !s.Sound {
 			unsure++
 		}
 		hasLeader = hasLeader || s.Led
@@ -180,28 +180,25 @@ func decideBoot(e evidence) bootDecision {
 	}
 	// An empty peer vouches for nothing. Together with the absent ones, several may have been the majority that had a decision.
 	away := e.absent(slices.Clone(voters))
-	mayHideADecision := func(disks int) bool { return disks > 1 && disks+len(away) > len(voters)/2 && !hasLeader }
-	if mayHideADecision(empty) && len(away) > 0 {
+	mayHideADecision := func(disks int) bool {
+		return disks > 1 && len(away) > 0 && disks+len(away) > len(voters)/2 && !hasLeader
+	}
+	if mayHideADecision(empty) {
 		if why := e.whyWitnessesCannotVouch(stores); why != "" {
 			return wait("%d controllers have lost their data, so without %s only the stores can tell whether the rest have all of it, and %s",
 				empty, list(away), why)
 		}
 	}
-	// An old disk looks like any other after a power cut. That is too common to wait for every store, but one mark is a good check.
-	mayBeOld := mayHideADecision(unsure) && !e.whole && len(stores) > 0 && mark == nil && e.marked == nil
 	grace := time.Duration(0)
 	switch {
 	case alone && len(stores) == 0:
 		v.by, v.unchecked = byItself, true
 	case !alone && len(absent) == 0:
-		if mayBeOld && len(e.stores) < len(stores) {
-			return wait("%d controllers have restarted, so only a store can tell whether their disks are old, and none does", unsure)
-		}
 		v.by = byEveryPeer
-		unmarked, mayHaveMissedIt := mark == nil && e.marked == nil, mayHideADecision(unsure) && len(e.stores) < len(stores)
-		v.unchecked = !hasLeader && !e.whole && len(stores) > 0 && (unmarked || mayHaveMissedIt)
+		v.unchecked = !hasLeader && !e.whole && len(stores) > 0 && mark == nil && e.marked == nil
 	case writablePeers > len(voters)/2:
-		if mayBeOld && len(away) > 0 {
+		// An old disk looks like any other after a power cut. That is too common to wait for every store, but one mark is a good check.
+		if mayHideADecision(unsure) && !e.whole && len(stores) > 0 && mark == nil && e.marked == nil {
 			return wait("%d controllers have restarted, so without %s only a store can tell whether their disks are old, and none does",
 				unsure, list(away))
 		}

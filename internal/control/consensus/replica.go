@@ -55,8 +55,7 @@ type replica struct {
 	restored  bool        // this run began with a restore, which is the entry at catchUpTo
 	caughtUp  atomic.Bool // the log has reached catchUpTo at some time during this run
 	voting    atomic.Bool // a candidate that has reached catchUpTo has asked for its vote since watch last looked
-	unvouched atomic.Bool // some store could not check the log as this run began, nor has it since, and no loss has been found
-	agreeing  sync.Map    // has the names of the stores whose marks the log has been found to have
+	unvouched atomic.Bool // no store could check the log as this run began, nor has one since, and no loss has been found
 
 	arrivals arrivals // the entries that were on the disk count as having arrived when this run began
 

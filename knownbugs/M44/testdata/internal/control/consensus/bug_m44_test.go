@@ -1,21 +1,17 @@
 package consensus
 
-import (
-	"testing"
-	"time"
-)
+import "testing"
 
-func TestBugM44AMajorityOfOldDisksAndAStaleStoreLoseADecision(t *testing.T) {
+func TestBugM44AMajorityOfOldDisksLosesADecision(t *testing.T) {
 	simulate(t, 3, 2, standard, func(t *testing.T, w *world) {
 		a, b, c, _, _ := w.cast()
-		time.Sleep(ample)
-		w.powerCut(c, w.stores[0])
+		w.powerCut(c)
 		diskA, diskB := a.disk.read(), b.disk.read()
 		w.mustMakeDurable("W")
-		w.powerCut(a, b, w.stores[1])
+		w.powerCut(a, b, w.stores[0], w.stores[1])
 		w.restartOn(a, diskA)
 		w.restartOn(b, diskB)
-		if w.start(c, w.stores[0]); w.fateOf("W") == lost {
+		if w.start(c); w.fateOf("W") == lost {
 			t.Error("a durable entry is lost")
 		}
 	})
