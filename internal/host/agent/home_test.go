@@ -37,6 +37,9 @@ func TestAProgramIsStartedAgainIfItsHomeComesIntoUseWhileItStarts(t *testing.T) 
 		r.await(api.Fact_KIND_HEALTHY, release.Id)
 	}
 	supervisortest.Eventually(t, "a program has started that sees the write", func() bool { return r.starts("informed") == 1 })
+	if r.says(api.Fact_KIND_FAILURES, "to-v2") {
+		t.Error("its first start counts as a failure")
+	}
 }
 
 func TestARenamedHostStopsTheProgramsOfItsFormerDataFolder(t *testing.T) {

@@ -58,10 +58,10 @@ type hostError struct {
 }
 
 // noteLoss is given the wanted program as the supervisor's previous state showed it. The machine never stops that
-// program, so if it is now gone or draining, its supervisor was killed or told to exit. Only this program is blamed: an
+// program, except in mayTakeOver, so if it is now gone or draining, its supervisor was killed or told to exit. Only this program is blamed: an
 // older one that died with it had been running without doing harm.
 func (f *failures) noteLoss(wanted *api.Program, r *api.Release) {
-	if wanted == nil {
+	if wanted == nil || wanted.Id == f.startedTooSoon {
 		return
 	}
 	p := f.programWithID(wanted.Id)

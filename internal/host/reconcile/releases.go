@@ -21,7 +21,9 @@ type releases struct {
 	homeInUse bool
 	// homeUser is the program that was serving then, or zero.
 	homeUser uint64
-	folders  map[string]*folderSearch // by release
+	// startedTooSoon is the last program that was stopped because the home came into use while it started.
+	startedTooSoon uint64
+	folders        map[string]*folderSearch // by release
 
 	// These are by rollout, and only for failures since the agent started.
 	failedAt     map[string]time.Duration // when the last failure was counted

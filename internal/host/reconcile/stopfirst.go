@@ -27,6 +27,7 @@ func (m *Machine) mayTakeOver(next *api.Program) bool {
 	}
 	delete(m.folders, next.Release.Id)
 	if m.homeInUse {
+		m.startedTooSoon = next.Id
 		m.stop(next, "the home that it shares with "+name(old.Release)+" has come into use")
 	}
 	return !m.homeInUse
