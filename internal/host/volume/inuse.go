@@ -75,14 +75,14 @@ func (h Home) ShowsAStore(since time.Time) bool {
 		if f.isLog() {
 			return f.changed.After(since)
 		}
-		return !setUp[f.digest()]
+		return !setUp[f.digest()] && !f.predates
 	})
 }
 
 // IsOnlySetUp reports whether the next start can move no client's write into a hidden file. A hidden log may be a store's, which does just that.
 func (h Home) IsOnlySetUp() bool {
 	setUp := h.setUp()
-	return !h.mayHave(func(f keptFile) bool { return !setUp[f.digest()] && (isHidden(f.path) || !f.isLog()) })
+	return !h.mayHave(func(f keptFile) bool { return !setUp[f.digest()] && !f.predates && (isHidden(f.path) || !f.isLog()) })
 }
 
 func (h Home) setUp() map[string]bool {
@@ -128,6 +128,8 @@ func (h Home) NoteWholeRun(began, ready time.Time) {
 type keptFile struct {
 	path    string
 	changed time.Time
+	// predates is set for a hidden file from before firstUse.
+	predates bool
 }
 
 func (f keptFile) isLog() bool { return logName.MatchString(filepath.Base(f.path)) }
@@ -164,8 +166,8 @@ func (h Home) findKeptFile(counts func(keptFile) bool) (found bool, unread error
 		case entry.IsDir() && slices.Contains(caches, path):
 			return fs.SkipDir
 		case slices.Contains(caches, path) || strings.HasSuffix(path, ".pid") || info.Size() == 0 && isHidden(path):
-		case h.owner != 0 && isHidden(path) && (logins.MatchString(path) || changedAt(info).Before(firstUse)):
-		case h.isKept(path, info, owner) && counts(keptFile{path, changedAt(info)}):
+		case h.owner != 0 && logins.MatchString(path):
+		case h.isKept(path, info, owner) && counts(keptFile{path, changedAt(info), isHidden(path) && changedAt(info).Before(firstUse)}):
 			found = true
 			return fs.SkipAll
 		}
@@ -174,7 +176,7 @@ func (h Home) findKeptFile(counts func(keptFile) bool) (found bool, unread error
 	return found, unread
 }
 
-// firstUse returns when the home of one of the machine's users was first looked into. Its older hidden files are not a program's.
+// firstUse returns when the home of one of the machine's users was first looked into. Its older hidden files count as part of the set-up.
 func (h Home) firstUse() time.Time {
 	if h.owner == 0 {
 		return time.Time{}

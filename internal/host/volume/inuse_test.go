@@ -90,11 +90,13 @@ func TestAUsersLoginAndOlderHiddenFilesShowNoStore(t *testing.T) {
 	do(t, os.Chown(home.path, 5001, -1), os.Mkdir(home.path+"/.ssh", 0o700))
 	write(".gitconfig")
 	time.Sleep(50 * time.Millisecond) // Files get their times from a coarse clock.
-	home.HasKeptFiles()
-	if write(".ssh/authorized_keys"); home.HasKeptFiles() {
+	if !home.HasKeptFiles() {
+		t.Error("two programs may share an older file, which may be a dump")
+	}
+	if write(".ssh/authorized_keys"); home.ShowsAStore(time.Now()) {
 		t.Error("they count")
 	}
-	if write(".dump"); !home.HasKeptFiles() {
+	if write(".dump"); !home.ShowsAStore(time.Now()) {
 		t.Error("a later dump does not")
 	}
 }
