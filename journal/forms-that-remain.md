@@ -14,7 +14,6 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | K17 | A command, or a rule whose name shows no range, may look back for over 15 minutes. |
 | K18 | A binary client that names waves must state its bake. |
 | K36 | Copies of a host count as one healthy host until a relay has noticed them, and then as one missing host, however many they are. |
-| CO24 | Controllers still judge operators' certificates by their own clocks. |
 | TR11 | `where` does not know a merge's commits beyond 5,000. |
 | TR68 | It remains for a change only of numbers that is squashed into another. |
 | BY26 | Read back from a bucket, chunks that differ from their base's take their full room. |
