@@ -24,7 +24,11 @@ func playDays(first, count uint64, shrink bool) error {
 	var all []explore.Report
 	var firsts []explore.DayReport
 	broken := map[string]int{}
-	for _, r := range inParallel(int(count), func(i int) explore.DayReport { return explore.RunDay(day.Draw(first+uint64(i)), nil) }) {
+	for _, r := range inParallel(int(count), func(i int) explore.DayReport {
+		r := explore.RunDay(day.Draw(first+uint64(i)), nil)
+		announce(r.Report)
+		return r
+	}) {
 		all = append(all, r.Report)
 		if broken[r.Rule]++; r.Rule != "" && broken[r.Rule] == 1 {
 			firsts = append(firsts, r)

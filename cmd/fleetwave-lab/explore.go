@@ -35,7 +35,7 @@ func exploreCommand() *cobra.Command {
 			if cmd.Flags().Changed("seed") {
 				return summariseSeeds([]explore.Report{explore.Run(replay, mix, os.Stdout)})
 			}
-			return summariseSeeds(inParallel(int(seeds), func(i int) explore.Report { return explore.Run(first+uint64(i), mix, nil) }))
+			return summariseSeeds(inParallel(int(seeds), func(i int) explore.Report { return announce(explore.Run(first+uint64(i), mix, nil)) }))
 		},
 	}
 	cmd.Flags().Uint64Var(&seeds, "seeds", 100, "how many seeds to play")
@@ -63,6 +63,14 @@ func inParallel[R any](count int, play func(i int) R) []R {
 	}
 	_ = runs.Wait() // A run has no error but its violations.
 	return reports
+}
+
+// announce tells of a violation at once, since the summary may be a long way off.
+func announce(r explore.Report) explore.Report {
+	if len(r.Violations) > 0 {
+		fmt.Fprintf(os.Stderr, "so far: seed %d has the VIOLATION %s\n", r.Seed, r.Violations[0])
+	}
+	return r
 }
 
 func summariseSeeds(reports []explore.Report) error {

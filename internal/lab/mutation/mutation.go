@@ -77,16 +77,36 @@ func (b Bug) Catch(ctx context.Context, root, dir string) (violation string, err
 	if args[0] == "run" {
 		args = slices.Concat(args, []string{"--out", dir})
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	out := &watcher{wanted: regexp.MustCompile(`VIOLATION.*\b(` + b.Promise + `\b.*)\n`), found: func() {}}
+	if args[0] == "explore" {
+		out.found = stop // The other seeds could add nothing, and it has nothing to clean up.
+	}
 	check := exec.CommandContext(ctx, lab, args...)
-	check.Dir = root
-	out, failed := check.CombinedOutput()
+	check.Dir, check.Stdout, check.Stderr = root, out, out
+	failed := check.Run()
 	log := filepath.Join(dir, "check.log")
-	if err := os.WriteFile(log, out, 0o644); err != nil {
+	if err := os.WriteFile(log, out.text, 0o644); err != nil {
 		return "", err
 	}
-	found := regexp.MustCompile(`VIOLATION.*\b(` + b.Promise + `\b.*)`).FindSubmatch(out)
+	found := out.wanted.FindSubmatch(out.text)
 	if failed == nil || found == nil {
 		return "", fmt.Errorf("no violation of %s was found: see %s", b.Promise, log)
 	}
 	return string(found[1]), nil
+}
+
+// A watcher keeps a check's output, and calls found once that has what is wanted.
+type watcher struct {
+	text   []byte
+	wanted *regexp.Regexp
+	found  func()
+}
+
+func (w *watcher) Write(more []byte) (int, error) {
+	if w.text = append(w.text, more...); w.wanted.Match(w.text) {
+		w.found()
+	}
+	return len(more), nil
 }
