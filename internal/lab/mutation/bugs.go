@@ -116,6 +116,7 @@ var Bugs = []Bug{
 		Name: "trim-the-canary-bake", Promise: "P6", What: "a canary run passes after a quarter of its bake",
 		Edits: []Edit{
 			{"internal/control/rollout/canaryrun.go", "r.healthyFor(fleet.Millis(r.policy.BakeMs))", "r.healthyFor(fleet.Millis(r.policy.BakeMs / 4))"},
+			{"internal/control/rollout/canaryrun.go", "HealthyForMs: r.policy.BakeMs,", "HealthyForMs: r.policy.BakeMs / 4,"},
 			{"internal/control/state/canaries.go", "+side.BakeMs", "+side.BakeMs/4"},
 		},
 		Check: scenario("long-canary-bake"),
