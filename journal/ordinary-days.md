@@ -16,8 +16,8 @@ Most needed no fault, only ordinary orders in an unusual sequence. The checks va
 A day is a list of steps that are plain data. A step says "the second newest rollout", and not an id, so any part of a day can be played. Shrinking removes runs of steps, and then makes each
 remaining step plain. Each seed leaves out half of the acts, so that the rest meet more often.
 
-The model is told of each entry of the log, with what the API would show after it. That gives it the order in which orders took effect, without a search. It also means that it cannot
-yet judge real processes, where that order must come from the audit record, or from giving one order at a time.
+The model is told of each entry of the log, with what the API would show after it. That gives it the order in which orders took effect, without a search. On [real processes](#on-real-processes) that order
+comes from giving one order at a time.
 
 ## What it sees on a4cc6e51
 
@@ -35,6 +35,31 @@ No step of any tester's script is in the generator. A day stops at its first vio
 | 7 or 8. Holds | `held-commit-ships` | 19 |
 
 These days were not read one by one, so the family is that of the rule. In 400 seeds no rule of families 6 (rollouts without bytes), 9 (the copy of the branch) or 10 (restores) was the first to break.
+
+Those three were looked for later, with all other rules switched off. Each of these days was read.
+
+| Family | Where | Seed | What happened |
+|---|---|--:|---|
+| 6. Rollouts without bytes | Virtual time, among the days with an `abort` | 184 | It shrank to `apply`, a killed `ship` and its `abort`, which rejected the settings. That is BY1, as in GE6. |
+| 10. Restores | The same search | 187 | It shrank to five steps. Between a restore and `keep`, a secret that hosts used was deleted, and a confirmed setting was then shown as rejected. That is GE5. |
+| 9. The copy of the branch | Real processes, in one of the first six days | 2 | `where` called a commit live that `git revert --reference` had undone, while one host of three had it. That is TR12. |
+
+The evidence for family 9 is weaker than the rest. Authors spell every other revert and `Depends-On` in a second way, and those two ways were chosen with TR12 and TR9 in mind. The seeds were picked for having the acts early.
+The rule that was written for family 10, `restore-moves-hosts`, broke on none of the days with a restore among the first 800 seeds. The stand-in for `keep` is always given the true last goal.
+The rule for a killed `ship` on real processes has not been seen to fire either. In one of two days the client died before its order, and in the other a later `ship` overtook the stuck rollout 14 s before its deadline.
+
+## On real processes
+
+`chaos --day` plays the same days with the same model. It adds the real builder and git, the controller's API, real backups, `keep`'s asking of hosts, and what programs really get.
+The model wants a view after each entry of the log, and from outside there is none.
+
+| Option | Outcome |
+|---|---|
+| Replay the controllers' log into a second state | Rejected without a try. It reads the product's own files, which virtual time already covers. |
+| Give orders only while the fleet stands still | Rejected without a try. No order would meet a rollout. |
+| Send one order at a time, read a view before and after it, and drop the rules that need the exact sequence from the view after it | Chosen. Seven rules are dropped there, and six of them are still judged on every other view. |
+
+A false alarm remains possible, if the fleet takes a step in the moment between a view and an order. REAL_DAYS CI plays no such day, since each takes five minutes.
 
 ## Wrong guesses
 
@@ -62,6 +87,18 @@ Of the seeds from 100 to 399, nine more break a rule: 184, 187, 207, 222, 250, 2
 
 A day takes about 1.4 s of one core, and shrinking one takes from seconds to a few minutes.
 
+Later, 500 new seeds at 857423b8 had one violation, and 300 more, some fixes on, had three.
+
+| Seed | What is left of the day | |
+|--:|---|---|
+| 4010020 | After a restore, `where` misses a commit that every host serves, under a tip that a force push has dropped. | GE20 |
+| 4030123 | A `hold` between a restore and `keep` is confirmed, and the commit ships. | GE22 |
+| 4030281 | A `ship` of the stable build overtakes the last bake of held settings, and takes them along. | GE23 |
+| 4030222 | The repeat of a `secret set` arrives just after a restore, and makes the same version again. | The model was wrong |
+
+The three bugs were then shown on real processes. So was GE21, which `chaos --mixed` found with seed 40103: after a restore, a tip that does not build holds the sound commits before it up.
+No day could have found that, since the model asks only in the evening whether commits arrive.
+
 ## The loopholes in the older checks
 
 | | Now |
@@ -71,5 +108,21 @@ A day takes about 1.4 s of one core, and shrinking one takes from seconds to a f
 | K60, K63 | Code and secrets may pass a gate apart only in a fallback, or in a release that a rollback or a verdict has left in place. A first try tied that to one stage, and was wrong: such a release can go on through the next gate. On an ordinary day, a secret that was rolled back may never return. |
 | K61 | The odd seeds have `going-back`. To draw it would have changed every recorded seed. The test of the first 160 seeds leaves it out, and so plays what it did before. |
 | K62 | Ordinary days have `hold`, `free`, `rollback --stop-first` and `Depends-On`. They still lack `in_order`. |
+| K64 | The test now requires that the stored service says it will revert after ten minutes, before its file is applied again. Once, for 0.2.0's data, it waited those minutes in place of the `apply`, and the commit was reverted. A first try moved the wall clock on while the controllers were down, which rightly does not count. |
+| K65 | Not closed. `explore` draws a `revert_after` of 0, 5 or 20 s and holds each revert to a whole trial, but nothing tests head starts or the order of starts. |
+| K66 | Not closed. INCIDENTS |
+| K67 | Not closed. The default of `looks_back` is in the manual now, but no scenario tests it. `clockRun` is still dropped from all records of an upgrade. |
+| K68 | The builder's tests run their builds without `set +e`, but for four scripts that let a command fail on purpose. Real days give a plain `keep`. Most promises since 0.2.0 still have no judge from outside. |
+| K69 | The drain of a program that dies as it is adopted has a test, which fails if that code is taken out. The fallback to the proxy as root without Multipath TCP has none, and the rest has still only been read. |
+| K70 | Not closed. |
 
 A run of the lab is also no longer `ok` if a sound commit took over 30 minutes. With builds of five minutes and 6 bad commits among 40, 23 of the 34 sound ones are late (M3).
+
+## Two planted bugs that were missed
+
+| Bug | Why | Now |
+|---|---|---|
+| `leave-the-pieces-unsynced` | The hosts did lose their last good build. But the one before it had reached the disk, and the checker let a cut-off host start any earlier success. | A new rule, which faults that same history. It judges only a host whose first faults are the cut and the loss of power. |
+| `trim-the-canary-bake` | It changed nothing. The canaries' own proofs still asked for the whole bake. | It shortens those too, and is caught. |
+
+A search in virtual time now ends at its first violation. To play all 200 seeds took about nine minutes of one core for each such bug.

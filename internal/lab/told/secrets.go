@@ -16,8 +16,8 @@ type secret struct {
 }
 
 type version struct {
-	id    string
-	setAt Moment
+	id, value string
+	setAt     Moment
 	// held says that it was set with --hold, and wentOut that some rollout has had it.
 	held, wentOut bool
 	// takenBack says that `rollback --secret` has removed it, and objectedTo that the fleet has had another reason to reject it.
@@ -80,10 +80,12 @@ func (m *Model) noteVersion(e event, request *api.SetSecretRequest) {
 			id = listed.Id
 		}
 	}
+	// The repeat of an order that a restore has lost may make the very same version again.
+	s.versions = slices.DeleteFunc(s.versions, func(v *version) bool { return v.lost && v.id == id && v.value == string(request.Value) })
 	if id == "" || slices.ContainsFunc(s.versions, func(v *version) bool { return v.id == id }) {
 		m.violate("secret-lost", "%s has been set, and no new version is listed", request.Name)
 	}
-	s.versions, s.changedAt, s.unsure = append(s.versions, &version{id: id, setAt: m.now, held: !request.RollOut}), m.now, false
+	s.versions, s.changedAt, s.unsure = append(s.versions, &version{id: id, value: string(request.Value), setAt: m.now, held: !request.RollOut}), m.now, false
 }
 
 // newestGivenOut returns the newest version that any host was to run before the event at hand, or nil.
