@@ -105,6 +105,8 @@ func (w *walk) urgencyOfRound(e *Entry) Urgency {
 	switch {
 	case e.Fixed:
 		return Spare
+	case w.controlMayHaveFault(t.GetLast()):
+		return OnTopOfAFault
 	case e.HoldReason() == api.Hold_REASON_SUSPECT, !e.Out && !e.Named:
 		return Blocking
 	case t.GetLostInARow() < lossesToName, open.GetMayBeFixed(), len(open.GetDependants()) > 0:
@@ -113,6 +115,13 @@ func (w *walk) urgencyOfRound(e *Entry) Urgency {
 		return Waiting
 	}
 	return Spare
+}
+
+// controlMayHaveFault reports whether a round's control has failed, and other commits are returning in its tree. Only that tree's own
+// result makes a suspect of the next of those, so further rounds must not keep builders from it.
+func (w *walk) controlMayHaveFault(last *api.Round) bool {
+	control := w.line.Entry(w.Find(last.GetControl().GetStandsFor()))
+	return last.GetControl().GetResult() == api.CanaryRun_RESULT_FAILED && control != nil && len(control.returning) > 0
 }
 
 // controlFor returns the entry on whose tree a commit is tried, or nil if there is none. For one that is left out, that is the newest

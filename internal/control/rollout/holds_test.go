@@ -483,3 +483,23 @@ func TestACommitFromBeforeAThawIsTriedIfItDoesNotBuild(t *testing.T) {
 		})
 	}
 }
+
+func TestTheTrainGoesOnIfManyBadCommitsReturnAtOnce(t *testing.T) {
+	for _, n := range []int{2, 9, 20} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			w := newWorld(t)
+			w.applyChange(func(s *api.Service) { s.Policy.Canary = nil })
+			w.failsToBuild = tree.hasBad
+			var sound []string
+			for i := range n {
+				sound = append(sound, fmt.Sprint("good", i))
+				w.merge(fmt.Sprintf("bad%d good%d", i, i))
+				w.wantLive(strings.Join(sound, " "), 2*time.Minute)
+			}
+			w.applyChange(func(s *api.Service) { s.Source.VerifyCommand = "./tests" })
+			w.runFor(5 * time.Second)
+			w.merge("last")
+			w.wantLive(strings.Join(sound, " ")+" last", 25*time.Minute)
+		})
+	}
+}

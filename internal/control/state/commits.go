@@ -239,7 +239,7 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 	case svc.attemptsAt(c, done.Without, 0).Settled != nil && (done.Conflicts || !svc.MayBuild(c) || !slices.Equal(done.Without, c.Without)):
 		return nil // Another builder finished first.
 	}
-	c.Results = withResult(c.Results, &api.BuildResult{
+	c.Results = withResult(c.Results, svc.resultsToKeep(), &api.BuildResult{
 		Without: done.Without, Builder: builder, Ended: s.data.Now, TookMs: done.TookMs, Build: done.Build,
 		Failure: fleet.Clip(done.Failure, maxFailureBytes), BuiltFrom: fleet.Line(done.BuiltFrom, maxSubjectBytes), Conflicts: done.Conflicts,
 		ConflictsWith: slices.DeleteFunc(slices.Clone(done.Without), func(id string) bool { return !slices.Contains(done.ConflictsWith, id) }),
@@ -255,9 +255,21 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 	return nil
 }
 
+// resultsToKeep allows for the commits that are left out. If they return together, each may take a failure or two of the commit that
+// carries them to become a suspect. To forget the first of those would begin that search again, for ever.
+func (svc *Service) resultsToKeep() int {
+	n := keptBuildResults
+	for _, e := range svc.line {
+		if e.Out {
+			n += 2
+		}
+	}
+	return n
+}
+
 // withResult adds a commit's latest result. If there are too many, it drops the oldest that is a failure or has been replaced.
-func withResult(results []*api.BuildResult, latest *api.BuildResult) []*api.BuildResult {
-	if results = append(results, latest); len(results) <= keptBuildResults {
+func withResult(results []*api.BuildResult, kept int, latest *api.BuildResult) []*api.BuildResult {
+	if results = append(results, latest); len(results) <= kept {
 		return results
 	}
 	for i, r := range results[:len(results)-1] {

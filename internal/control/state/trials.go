@@ -49,7 +49,7 @@ func (s *State) finishRoundBuilds(svc *Service, job judge.Job, builder string, d
 	take(round.Control, done.ControlBuild, done.ControlFailure)
 	round.Suspect.BuiltFrom = fleet.Line(done.BuiltFrom, maxSubjectBytes)
 	if tree := round.Suspect.Tree; done.Failure != "" && tree.Commit == c.Id {
-		c.Results = withResult(c.Results, &api.BuildResult{
+		c.Results = withResult(c.Results, svc.resultsToKeep(), &api.BuildResult{
 			Without: tree.Without, Builder: builder, Ended: s.data.Now, TookMs: done.TookMs, Failure: round.Suspect.Failure,
 		})
 	}
@@ -120,7 +120,7 @@ func (svc *Service) adoptControl(round *api.Round) {
 		if control := round.Control; e.Build == control.EarlierBuild && e.Build != control.Build && e.Settled != nil {
 			result := proto.CloneOf(e.Settled)
 			result.Build, result.Builder, result.Ended = control.Build, round.Builder, round.Built
-			e.Results = withResult(e.Results, result)
+			e.Results = withResult(e.Results, svc.resultsToKeep(), result)
 		}
 	}
 }
@@ -170,7 +170,7 @@ func (s *State) endRound(svc *Service, c *api.Commit, outcome api.Round_Outcome)
 	}
 	// The line may want this very tree, and its earlier build may have been spoilt.
 	if side, tip := round.Suspect, svc.CommitByID(round.Suspect.Tree.Commit); tip != nil && round.Builder != "" {
-		tip.Results = withResult(tip.Results, &api.BuildResult{
+		tip.Results = withResult(tip.Results, svc.resultsToKeep(), &api.BuildResult{
 			Without: side.Tree.Without, Builder: round.Builder, Ended: round.Built, TookMs: round.Built.FleetMs - round.Began.FleetMs,
 			Build: side.Build, BuiltFrom: side.BuiltFrom,
 		})
