@@ -1,4 +1,4 @@
-# TR135. Many bad commits that returned at once stopped the train
+# TR140. Many bad commits that returned at once stopped the train
 
 Found by a tester (a model), in "train-fixes-3", under load.
 
@@ -22,4 +22,4 @@ The commits are still found one after another. With one builder and builds of a 
 
 ## Test
 
-`TestTheTrainGoesOnIfManyBadCommitsReturnAtOnce` in internal/control/rollout. The tester's load was not run again.
+`TestTheTrainGoesOnIfManyBadCommitsReturnAtOnce` in internal/control/rollout. The tester saw the stall twice, and not in eight further runs, so that this was its cause rests on the test's having the same symptom.
