@@ -6,13 +6,17 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 // The Revert button of a forge names a request, by its title and perhaps its number, where git would name a commit. This file finds the commit.
-// Like git's own line, that is only a claim, which checkReverts tests.
 
 // maxRevertDistance is how many commits back a request is looked for: two days of a very busy branch.
 const maxRevertDistance = 10000
+
+// maxNamesakes bounds the requests of one title whose trees are compared.
+const maxNamesakes = 20
 
 var (
 	revertSubject   = regexp.MustCompile(`^Revert "(.+)"`)
@@ -22,7 +26,7 @@ var (
 	mergedRequest   = regexp.MustCompile(`(?m)\A.* \(([#!]\d+)\)$|\AMerge pull request (#\d+) |^See merge request \S*(!\d+)$`)
 )
 
-// revertedByForge returns the newest earlier commit of the branch with the number that a revert gives, or else with its title.
+// revertedByForge returns the newest earlier commit of the branch that has the number or the title which a revert gives, and that it undoes.
 func (m *mirror) revertedByForge(ctx context.Context, c commit) ([]string, error) {
 	title := revertSubject.FindStringSubmatch(c.message)
 	if title == nil || len(c.parents) == 0 {
@@ -32,19 +36,27 @@ func (m *mirror) revertedByForge(ctx context.Context, c commit) ([]string, error
 	if err != nil {
 		return nil, err
 	}
-	slices.Reverse(earlier)
-	i := -1
-	if number := revertedRequest.FindStringSubmatch(c.message); number != nil {
-		i = slices.IndexFunc(earlier, func(e commit) bool { return slices.Contains(mergedRequest.FindStringSubmatch(e.message), number[1]) })
+	number := revertedRequest.FindStringSubmatch(c.message)
+	named := slices.DeleteFunc(earlier, func(e commit) bool {
+		request := mergedRequest.FindStringSubmatch(e.message)
+		below, _, _ := strings.Cut(e.body, "\n") // A request's merge has the title below its subject.
+		return !(number != nil && slices.Contains(request, number[1]) || request != nil && below == title[1] ||
+			e.Subject == title[1] || squashedRequest.ReplaceAllString(e.Subject, "") == title[1])
+	})
+	for _, e := range slices.Backward(named[max(len(named)-maxNamesakes, 0):]) {
+		if undone, err := m.undoes(ctx, c, e); err != nil || undone {
+			return []string{e.Id}, err
+		}
 	}
-	if i < 0 {
-		i = slices.IndexFunc(earlier, func(e commit) bool {
-			below, _, _ := strings.Cut(e.body, "\n") // A request's merge has the title below its subject.
-			return e.Subject == title[1] || mergedRequest.MatchString(e.message) && below == title[1] || squashedRequest.ReplaceAllString(e.Subject, "") == title[1]
-		})
+	return nil, nil
+}
+
+// undoes reports whether what an earlier commit brought to the branch was there before a revert, and is gone after it.
+func (m *mirror) undoes(ctx context.Context, revert, earlier commit) (bool, error) {
+	earlier.parents = earlier.parents[:min(len(earlier.parents), 1)]
+	before := revert.firstParent()
+	if remains, err := m.remainsAfter(ctx, nil, &api.Change{Commit: revert.Id, Before: before}, earlier); err != nil || remains {
+		return false, err
 	}
-	if i < 0 {
-		return nil, nil
-	}
-	return []string{earlier[i].Id}, nil
+	return m.remainsAfter(ctx, nil, &api.Change{Commit: before, Before: before}, earlier)
 }

@@ -1,6 +1,9 @@
 package builder
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestARevertByAForgesButtonCountsIfItLeavesNothing(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -20,7 +23,7 @@ func TestARevertByAForgesButtonCountsIfItLeavesNothing(t *testing.T) {
 			w.write("b.txt", "bad")
 			bad := w.commit(c.merge)
 			w.write("other.txt", "sound")
-			w.commit("Add another (#420)\n\nIt follows #42.")
+			namesake := w.commit(strings.Replace(c.merge, "42", "43", 1))
 			if w.git("rm", "c.txt"); !c.keeps {
 				w.git("rm", "b.txt")
 			}
@@ -36,6 +39,9 @@ func TestARevertByAForgesButtonCountsIfItLeavesNothing(t *testing.T) {
 			later, err := space.mirror.commitsAfter(t.Context(), w.job(bad), tip)
 			if counts := FindRevert(records(later), bad) == revert; err != nil || counts == c.keeps {
 				t.Errorf("that it counts is %v, and the error is %v", counts, err)
+			}
+			if FindRevert(records(later), namesake) != "" {
+				t.Error("it counts for a later request with the same title")
 			}
 		})
 	}
