@@ -4679,8 +4679,10 @@ type Rollout struct {
 	BegunFleetMs int64 `protobuf:"varint,5800,opt,name=begun_fleet_ms,json=begunFleetMs,proto3" json:"begun_fleet_ms,omitempty"`
 	// Until the rollout ends: the hosts that were excluded when it was accepted.
 	ExcludedHosts []byte `protobuf:"bytes,6100,opt,name=excluded_hosts,json=excludedHosts,proto3" json:"excluded_hosts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// After a verdict: the hosts that failed had joined in the open wave, so nothing suggests a fault that outlasts a bake.
+	FailedWithinAWave bool `protobuf:"varint,6300,opt,name=failed_within_a_wave,json=failedWithinAWave,proto3" json:"failed_within_a_wave,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Rollout) Reset() {
@@ -4923,6 +4925,13 @@ func (x *Rollout) GetExcludedHosts() []byte {
 	return nil
 }
 
+func (x *Rollout) GetFailedWithinAWave() bool {
+	if x != nil {
+		return x.FailedWithinAWave
+	}
+	return false
+}
+
 type Wave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many hosts the wave should have, counting those of earlier waves.
@@ -5043,11 +5052,9 @@ type Ending struct {
 	// For a stall: the traffic or a comparison went worse, and there was no control to tell the build from an outage.
 	WorseWithoutControl bool `protobuf:"varint,162,opt,name=worse_without_control,json=worseWithoutControl,proto3" json:"worse_without_control,omitempty"`
 	// A success also names the hosts that were out of the count by an order: those excluded, and those retired or relabelled meanwhile.
-	Excluded []string `protobuf:"bytes,6100,rep,name=excluded,proto3" json:"excluded,omitempty"`
-	// For a verdict: the hosts that failed had joined in the open wave, so nothing suggests a fault that outlasts a bake.
-	FailedWithinAWave bool `protobuf:"varint,6300,opt,name=failed_within_a_wave,json=failedWithinAWave,proto3" json:"failed_within_a_wave,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Excluded      []string `protobuf:"bytes,6100,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
@@ -5162,13 +5169,6 @@ func (x *Ending) GetExcluded() []string {
 		return x.Excluded
 	}
 	return nil
-}
-
-func (x *Ending) GetFailedWithinAWave() bool {
-	if x != nil {
-		return x.FailedWithinAWave
-	}
-	return false
 }
 
 // A time in which releases or commits that had passed before fail too, because something that they depend on is down.
@@ -7480,7 +7480,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfallback\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\"=\n" +
 	"\vPermitScope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\xcb\b\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\xfd\b\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -7518,7 +7518,8 @@ const file_fleet_proto_rawDesc = "" +
 	"approvedBy\x12\x17\n" +
 	"\x06reason\x18\xc4\x04 \x01(\tR\x06reason\x12%\n" +
 	"\x0ebegun_fleet_ms\x18\xa8- \x01(\x03R\fbegunFleetMs\x12&\n" +
-	"\x0eexcluded_hosts\x18\xd4/ \x01(\fR\rexcludedHosts\"\xfd\x01\n" +
+	"\x0eexcluded_hosts\x18\xd4/ \x01(\fR\rexcludedHosts\x120\n" +
+	"\x14failed_within_a_wave\x18\x9c1 \x01(\bR\x11failedWithinAWave\"\xfd\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
 	"\x06opened\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12-\n" +
@@ -7528,7 +7529,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfindings\x18\x05 \x03(\tR\bfindings\x12'\n" +
 	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\x12\x1f\n" +
 	"\vextra_hosts\x18\a \x01(\rR\n" +
-	"extraHosts\"\xa7\x04\n" +
+	"extraHosts\"\xf5\x03\n" +
 	"\x06Ending\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.fleetwave.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -7541,8 +7542,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\aignored\x18\xa0\x01 \x03(\tR\aignored\x12:\n" +
 	"\x19failed_only_under_traffic\x18\xa1\x01 \x01(\bR\x16failedOnlyUnderTraffic\x123\n" +
 	"\x15worse_without_control\x18\xa2\x01 \x01(\bR\x13worseWithoutControl\x12\x1b\n" +
-	"\bexcluded\x18\xd4/ \x03(\tR\bexcluded\x120\n" +
-	"\x14failed_within_a_wave\x18\x9c1 \x01(\bR\x11failedWithinAWave\"\xc7\x02\n" +
+	"\bexcluded\x18\xd4/ \x03(\tR\bexcluded\"\xc7\x02\n" +
 	"\bIncident\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fleetwave.v1.Incident.KindR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +

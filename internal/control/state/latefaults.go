@@ -43,7 +43,7 @@ func (svc *Service) findLateFault() (fault lateFault) {
 	}
 	usual := svc.Spec.Policy.GetBakeMs()
 	for _, r := range svc.Rollouts {
-		if r.ToSeq <= svc.ShippedSeq || r.StageIndex > 0 || len(r.Waves) < 2 || r.Waves[0].Reached == nil || r.Ending.GetFailedWithinAWave() ||
+		if r.ToSeq <= svc.ShippedSeq || r.StageIndex > 0 || len(r.Waves) < 2 || r.Waves[0].Reached == nil || r.FailedWithinAWave ||
 			r.Ending.GetCause() != api.Cause_CAUSE_VERDICT || svc.Barred(r.Release.Build) == nil || svc.Commit(r.ToSeq).GetDropped() {
 			continue
 		}

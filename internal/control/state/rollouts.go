@@ -445,7 +445,7 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 		s.withdraw(svc, withdrawal{
 			bad: r, cause: cause, reason: failure.Reason, decided: cmd.Decided, by: byVerdictIn + r.Stage, comment: failure.Reason,
 		})
-		r.Ending.FailedWithinAWave = failure.FailedWithinAWave
+		r.FailedWithinAWave = failure.FailedWithinAWave
 	case cause == api.Cause_CAUSE_INCIDENT && opened && err == nil:
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
 		s.beginIncident(svc, api.Incident_KIND_PROGRAMS, failure.Reason, s.RegionsOf(hosts), s.HostNames(hosts))
