@@ -236,6 +236,7 @@ type ControlClient interface {
 	// data, it uses that controller's own log instead. Anything that is not in the backup or the log is lost.
 	Restore(context.Context) (*connect.ClientStreamForClientSimple[api.BackupPart, api.RestoreResponse], error)
 	// Says what a service's hosts are to run after a Restore or an Overrule. Until then they get no goal, and stay as they are.
+	// After a Restore from a log, the leader does this by itself if no relay has a newer goal.
 	Keep(context.Context, *api.KeepRequest) (*api.GetServiceResponse, error)
 	// For controllers only: adds an Overrule call to the audit log, once there is a leader to record it.
 	Record(context.Context, *api.RecordRequest) (*api.Done, error)
@@ -1008,6 +1009,7 @@ type ControlHandler interface {
 	// data, it uses that controller's own log instead. Anything that is not in the backup or the log is lost.
 	Restore(context.Context, *connect.ClientStream[api.BackupPart]) (*api.RestoreResponse, error)
 	// Says what a service's hosts are to run after a Restore or an Overrule. Until then they get no goal, and stay as they are.
+	// After a Restore from a log, the leader does this by itself if no relay has a newer goal.
 	Keep(context.Context, *api.KeepRequest) (*api.GetServiceResponse, error)
 	// For controllers only: adds an Overrule call to the audit log, once there is a leader to record it.
 	Record(context.Context, *api.RecordRequest) (*api.Done, error)
