@@ -59,7 +59,7 @@ The model wants a view after each entry of the log, and from outside there is no
 | Give orders only while the fleet stands still | Rejected without a try. No order would meet a rollout. |
 | Send one order at a time, read a view before and after it, and drop the rules that need the exact sequence from the view after it | Chosen. Seven rules are dropped there, and six of them are still judged on every other view. |
 
-A false alarm remains possible, if the fleet takes a step in the moment between a view and an order. None came in twelve days on the present code, which took over an hour together and broke no rule. CI plays no such day, since each takes five minutes.
+A false alarm remains possible, if the fleet takes a step in the moment between a view and an order. REAL_DAYS CI plays no such day, since each takes five minutes.
 
 ## Wrong guesses
 
@@ -110,8 +110,8 @@ No day could have found that, since the model asks only in the evening whether c
 | K62 | Ordinary days have `hold`, `free`, `rollback --stop-first` and `Depends-On`. They still lack `in_order`. |
 | K64 | The test now requires that the stored service says it will revert after ten minutes, before its file is applied again. Once, for 0.2.0's data, it waited those minutes in place of the `apply`, and the commit was reverted. A first try moved the wall clock on while the controllers were down, which rightly does not count. |
 | K65 | Not closed. `explore` draws a `revert_after` of 0, 5 or 20 s and holds each revert to a whole trial, but nothing tests head starts or the order of starts. |
-| K66 | Not closed. `incidents` was not run again. |
-| K67 | Not closed. The default of `looks_back` is in the manual now, but no scenario tests it. `clockRun` is still dropped from all records of an upgrade, and so now is `failedWithinAWave`: the old command line cannot show it, so an ending seemed to change. |
+| K66 | Not closed. INCIDENTS |
+| K67 | Not closed. The default of `looks_back` is in the manual now, but no scenario tests it. `clockRun` is still dropped from all records of an upgrade. |
 | K68 | The builder's tests run their builds without `set +e`, but for four scripts that let a command fail on purpose. Real days give a plain `keep`. Most promises since 0.2.0 still have no judge from outside. |
 | K69 | The drain of a program that dies as it is adopted has a test, which fails if that code is taken out. The fallback to the proxy as root without Multipath TCP has none, and the rest has still only been read. |
 | K70 | Not closed. |
