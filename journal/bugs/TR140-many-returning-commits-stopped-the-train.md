@@ -22,4 +22,4 @@ The commits are still found one after another. With one builder and builds of a 
 
 ## Test
 
-`TestTheTrainGoesOnIfManyBadCommitsReturnAtOnce` in internal/control/rollout. The tester saw the stall twice, and not in eight further runs, so that this was its cause rests on the test's having the same symptom.
+`TestTheTrainGoesOnIfManyBadCommitsReturnAtOnce` in internal/control/rollout. The tester withdrew the find: it showed twice on overloaded cores, had moved on by the end of those runs, and did not repeat in 14 more. So the stall is shown only by this test.
