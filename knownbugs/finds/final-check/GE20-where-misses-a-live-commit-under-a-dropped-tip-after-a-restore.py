@@ -1,0 +1,20 @@
+"""After a backup, a commit ships with its fix, and a force push replaces the fix. After a restore and `keep`, `where` says that the first
+is not live. Every host serves it. The control has no restore."""
+from lib import *
+
+
+def scenario():
+    begin()
+    must_fw('backup', 'backup')
+    broken = push('2', 'broken')
+    live(push('3', 'mended'))
+    git('reset', '-q', '--hard', broken), push('4')
+    if not CONTROL:
+        restore(lose_controllers())
+    time.sleep(20)
+    need(served() == ['3'] * 3, f'hosts serve {served()}')
+    show('where', broken)
+    return stage(broken) != 'live'
+
+
+main(scenario)
