@@ -158,6 +158,8 @@ day and a 10 GB program.
 
 | | |
 |---|---|
+| [cost-of-the-fixes](cost-of-the-fixes.md) | 0.3.0 and the code after its fixes, timed in turn. |
+| [checks-after-the-fixes](checks-after-the-fixes.md) | What the random checks, the planted bugs and the old scripts showed, and which fixes were undone. |
 | [lab](lab.md) | How the lab avoids results that are too good, and when it failed to. |
 | [lab-branch](lab-branch.md) | Commits that git can revert, and how the lab times those that sit on a fault. |
 | [lab-outages](lab-outages.md) | Outages and untidy people on real processes, and the eight sound commits that the first judge blamed in a day of incidents. |

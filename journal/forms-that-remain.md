@@ -13,7 +13,14 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | K11 | A command that breaks with an exit status from 2 to 125 counts as having no data. |
 | K17 | A command, or a rule whose name shows no range, may look back for over 15 minutes. |
 | K18 | A binary client that names waves must state its bake. |
-| K36 | Copies of a host count as one healthy host until a relay has noticed them, and then as one missing host, however many they are. |
+| K36 | Copies of a host count as one healthy host until a relay has noticed them, which it must do again after a restart, and then as one missing host, however many they are. |
+| CN180 | A retry with `\|\| echo` or `\|\| /bin/sleep` passes when every try fails. So do the cases `flag`, `while` and `status` of its script. |
+| CN182 | A change that is undone by hand, under a subject that does not begin with `Revert "`, is an ordinary commit. |
+| CN188 | A small wave may not move a figure that is selected by `$build`. |
+| CO115 | It remains under an installed launcher of 0.3.0. |
+| GE21 | It remains for a goal of 0.3.0, and if no builder has reported the hosts' commit by the time of `keep`. |
+| OP50 | It remains if the relays have restarted too. |
+| TR140 | Many held commits that return at once no longer stop the train, but take it minutes. |
 | TR11 | `where` does not know a merge's commits beyond 5,000. |
 | TR68 | It remains for a change only of numbers that is squashed into another. |
 | BY26 | Read back from a bucket, chunks that differ from their base's take their full room. |
@@ -34,5 +41,5 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 
 - FL7 has no Go test of its own. The changes to forges ran only against stand-ins. SE27's asking of every host is untested.
 - Many new tests were never run without their fix: those of `volume`, of build scripts, and most of those for input. For them the evidence is the tester's script, which showed the bug before and does not now.
-- Only the cost of uploading before the order was timed.
+- Only the cost of uploading before the order was timed by itself. [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - A second reader (a model) found that `lab/play/rollback.go` accepted more refusals than the product's rule gives, and that `explore` allows an unheld file to go out before a held one, as SE44 requires. The first now counts the two minutes to the order, and the second allows that only on the stable build.

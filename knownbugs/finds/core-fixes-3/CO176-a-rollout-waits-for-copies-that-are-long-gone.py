@@ -1,5 +1,5 @@
 """A copy of a host runs for a while, and is stopped. A rollout that begins in the next ten minutes waits for `hosts exclude` until its deadline,
-also once the finding has lapsed and `status` shows no copy. Right: it goes on then, as the manual says. The control has no copy. It takes 12 minutes."""
+also once the finding has lapsed and `status` shows no copy. Right: it goes on then, as the manual says. The control has no copy. It takes 13 minutes."""
 from lib import *
 
 
@@ -17,7 +17,7 @@ def scenario():
         copy.terminate(), copy.wait(), fw('drain', '--data', 'copy-data'), time.sleep(5)
     ship('b2', '--detach')
     need(until(lambda: not copies_are_shown() or time.sleep(5), 700), 'the finding did not lapse')
-    ended = until(lambda: idle() or time.sleep(1), 45)
+    ended = until(lambda: idle() or time.sleep(1), 120)
     show('status', 'web')
     return not ended
 

@@ -1,5 +1,5 @@
 """Nine bad commits are held, and the sound ones between them are live. `apply` adds a `verify`, so all nine return at once. A sound commit that is
-merged next is not live after 100 s. In the control the file stays as it is."""
+merged next is not live after 100 s. In the control the file stays as it is. CASE is how many seconds to wait."""
 from lib import *
 
 
@@ -22,7 +22,7 @@ def scenario():
     web('src', 'last')
     last = merge('The last')
     need(until(lambda: stage(last), 20), 'the commit was not seen')
-    code, _ = show('where', last, '--wait', '100s')
+    code, _ = show('where', last, '--wait', (CASE or '100') + 's')
     show('status', 'web', lines=30)
     return code == 5
 
