@@ -25,3 +25,20 @@ Another model checked [a record of clients' requests](../knownbugs/finds/core-5/
 | CN174 | A rollout took the next build's comparison, so that a bad build succeeded. |
 
 Three testers who read the latest fixes found 22 bugs in half an hour, most of them caused by those fixes. The mends for these have had less of that scrutiny, so expect more.
+
+## On 063384c9
+
+Two more models, which wrote no fix, ran these beside a run of CI.
+
+| What | Result |
+|---|---|
+| check/fleet and check/trains, whole, with the seeds 50701 and 50702 | 79 of 80, and 80 of 81. The failures are F4 and T20. |
+| Six scenarios that upgrade 0.3.0, `chaos --mixed`, and two days on real processes | They pass. |
+| The old scripts | **OR3 was back,** so [its cause was undone](bugs/CN102-slow-ship.md). 308 are gone, 9 show and are open, six cannot be staged as before, and two did not finish. |
+| `explore`, 250 seeds | No violation. |
+| `explore --days`, 300 seeds | One resembles GE20. **Seed 507060250 broke `where-miscounts`,** for an unknown reason. |
+| Twelve planted bugs | Seven were caught, and two did not finish. `overtake-a-suspect` has too few seeds. **`keep-the-sides` and `an-answer-is-contact` were missed,** for unknown reasons. |
+| The record of clients' requests, 8 seeds | Two alarms, each a 502 at the moment when a dying build exited, were judged false. |
+| The last mends | CO190, CO191 and CO192, which are forms of open bugs. |
+
+A lead, seen only in a simulation: `ship --build` may accept an unfinished build that leaves commits out.

@@ -27,7 +27,7 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | CN126 | If the only store with the newer log does not answer, the older is printed. |
 | CN129 | A producer that fails by itself looks finished. |
 | BY5 | For a minute, the API takes a rollout of a build that its caller has registered and no store has. With the command of 0.3.0, BY1, BY2 and BY4 remain. |
-| CN102 | A `rollback` during somebody else's upload withdraws the sound release, which is the one that `status` shows. |
+| CN102 | A `rollback` during an upload withdraws the sound release, which is the one that `status` shows. |
 | CO70 | A release still passes its gate if its bad setting or secret is the second new value in a row. |
 | GE23 | A `ship` of the stable build takes held changes along, if it overtakes a healthy last wave that has a new secret or data folder. |
 | SE27 | If no relay has the last goal, the API's Keep takes whichever its caller has found on hosts. |

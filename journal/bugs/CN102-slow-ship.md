@@ -12,14 +12,12 @@
 
 **Test.** cmd/fleetwave/testdata/slow-ship.txtar
 
-## A rollback that is meant for an upload
+## What has no fix
 
 A build has been registered, and no store has it yet. Somebody runs `rollback`. In one history they mean that upload. In the other the live release is bad, and the upload is a colleague's, or was killed long ago.
+The requests are the same. The order acts on what `status` shows, since a refusal would let any dead upload hold up a rollback. `knownbugs/run CN102` shows it.
 
-The order is now refused, with both meanings, if its giver began that upload in the last 15 minutes and since the rollout in question. That covers an interrupted `ship` too. Cost: whoever is uploading a fix, or shares a key
-with somebody who is, must repeat the order with `--rollout`. The test is `state.TestARollbackIsRefusedIfItsGiverMayMeanAnUpload`.
+## Tried and undone: refusing the uploader's own rollback
 
-Anybody else's order acts on what `status` shows, since each of a busy service's rollbacks would otherwise be refused. `knownbugs/run CN102` shows it.
-
-A tester (a model) found that the refusal advised a freeze, which did not lift it, and an interruption that had already happened (CO175). A frozen service's rollback is no longer refused, and the words allow for an upload that has broken off.
-That one is still refused, since the controllers cannot tell it from a slow one, and Ctrl-C followed by `rollback` is the likeliest way to bar the sound build.
+A plain `rollback` was refused if its giver had begun an upload in the last 15 minutes. A tester (a model) found that an interrupted upload then blocked rollbacks (CO175).
+The last run of the old scripts found worse: it brought OR3 back. A rollback was refused for a `ship` of the fix that began 0.3 s after it. A second operator's rollback then barred the fix, and hosts stayed on the bad build.

@@ -45,7 +45,7 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 func (s *State) undoRollout(svc *Service, cmd *api.Command, req *api.RollbackRequest) (*api.Rollout, error) {
 	bad, err := s.rolloutToUndo(svc, req, cmd.RolloutPinned)
 	if err == nil {
-		err = cmp.Or(svc.checkBringsCode(bad), s.checkMeansNoUpload(svc, cmd, bad))
+		err = svc.checkBringsCode(bad)
 	}
 	if err != nil {
 		return nil, err

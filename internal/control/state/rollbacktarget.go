@@ -17,9 +17,6 @@ import (
 // mayBeUnseenFor is how long after a rollback or an approval somebody may give the same order without knowing of it.
 const mayBeUnseenFor = 2 * time.Minute
 
-// uploadMayBeMeantFor is how long after the beginning of a ship a rollback may be meant for it.
-const uploadMayBeMeantFor = 15 * time.Minute
-
 // MeantByRollback returns the rollout to which a rollback that names none is pinned when it arrives. It is nil only if there is none to undo.
 // If the operator may have in mind one that has been undone already, it is that one, so that the order is refused.
 func (svc *Service) MeantByRollback(by, stage string, now time.Duration) *api.Rollout {
@@ -145,24 +142,6 @@ func (s *State) checkBarsNothingUnseen(svc *Service, bad *api.Rollout, f fault) 
 		if recent && r.StageIndex == 0 && f.covers(r.Release) && r.Release.Build != bad.Release.Build && !f.olderBuilds[r.Release.Build] {
 			return reject(Conflict, "a rollback now would withdraw and bar build %s too, which rollout %s has just brought: "+
 				"to undo both, run `fleetwave rollback %s --to %s`", fleet.Short(r.Release.Build), r.Id, svc.Name(), f.before.Rollout)
-		}
-	}
-	return nil
-}
-
-// checkMeansNoUpload refuses a rollback that names nothing, if its giver may mean a ship of their own that has yet to order its rollout.
-// One that has been interrupted looks the same, and may be meant as well. A freeze stops it either way.
-func (s *State) checkMeansNoUpload(svc *Service, cmd *api.Command, bad *api.Rollout) error {
-	if req := cmd.GetRollback(); req.Rollout != "" && !cmd.RolloutPinned || req.Stage != "" || svc.BuildsElsewhere() || svc.FrozenBecause != "" {
-		return nil
-	}
-	for _, b := range svc.Builds {
-		begun := b.Registered.GetFleetMs()
-		recent := begun >= bad.Accepted.FleetMs && s.now() < fleet.Millis(begun)+uploadMayBeMeantFor
-		if recent && b.RegisteredBy == cmd.By && len(b.Stores)+len(b.AbsentStores) == 0 && b.Id != bad.Release.Build {
-			return reject(Conflict, "your upload of build %s is under way or has broken off, so no host has that, and a rollback now would undo rollout %s, of %s. "+
-				"To do that, run `fleetwave rollback %s --rollout %[2]s`; an upload that is interrupted needs no rollback",
-				fleet.Short(b.Id), bad.Id, fleet.DescribeRelease(bad.Release, bad.Previous), svc.Name())
 		}
 	}
 	return nil
