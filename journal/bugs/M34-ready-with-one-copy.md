@@ -14,13 +14,13 @@
 
 **Test.** `rollout.TestNoRolloutOpensOnTheLastWordOfAStoreThatIsGone`
 
-## It is no longer shown as ready
+## A try that was undone
 
-A store whose connection broke ten seconds ago may have lost its disk, or may be connecting to a new leader. That had been given as proof that no fix exists, but it only rules out a right guess, and "not ready" is safe in both.
-So `GetBuild`, by which `publish` and builders wait, says ready only while stores of two regions are in reach. The record keeps its 30 s, so that no train starts again.
-After a failover no build is shown as ready until the stores have connected. The test is `TestABuildIsNotShownAsReadyOnTheLastWordOfAStoreThatIsGone`.
+"Not ready" looked safe both for a store that has lost its disk and for one that is connecting to a new leader. So `GetBuild` said ready only while stores of two regions were in reach.
+After a failover it then called sound builds not ready, which is a wrong answer too, and a more common one ([FL12](FL12-a-new-leader-called-a-build-not-ready.md)). It was undone.
+Not tried: giving no answer at all while the leader is in doubt. That would hold such reads up for as long as 30 s.
 
 ## Why the rest has no fix
 
-A store that has been silent for under 4 s may be slow or gone. A chunk that nobody has read since it was written may be sound or spoilt. In each pair the leader has heard the same.
-To hold an open rollout for a lost store would roll sound builds back at their deadline, and make no second copy. `knownbugs/run M34` shows that it goes on.
+A store whose connection broke ten seconds ago may have lost its disk, or may be connecting to a new leader. A chunk that nobody has read since it was written may be sound or spoilt. In each pair the leader has heard the same.
+To hold an open rollout for a lost store would roll sound builds back at their deadline, and make no second copy. `knownbugs/run M34` shows both.

@@ -34,38 +34,39 @@ func keepLink(ctx context.Context, relay *identity.Identity, to *api.Node) {
 	}
 }
 
+func awaitLeader(ctx context.Context, t *testing.T, admin *identity.Identity, among []*api.Node) *api.Node {
+	for wait.Sleep(ctx, 100*time.Millisecond) {
+		for _, n := range among {
+			c := client.Pinned(admin, n)
+			described, _ := c.Describe(ctx, &api.DescribeRequest{})
+			if c.Close(); described.GetIsLeader() {
+				return n
+			}
+		}
+	}
+	t.Fatalf("none of %v leads", among)
+	return nil
+}
+
 func TestALeaderThatReachesNoRelayMakesWay(t *testing.T) {
 	t.Parallel()
 	f := devtest.Start(t)
 	admin := load(t, f.Admin())
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	awaitLeader := func(among []*api.Node) *api.Node {
-		for wait.Sleep(ctx, 100*time.Millisecond) {
-			for _, n := range among {
-				c := client.Pinned(admin, n)
-				described, _ := c.Describe(ctx, &api.DescribeRequest{})
-				if c.Close(); described.GetIsLeader() {
-					return n
-				}
-			}
-		}
-		t.Fatalf("none of %v leads", among)
-		return nil
-	}
 	for _, relay := range f.Of(api.Role_ROLE_RELAY) {
 		if err := f.Signal(relay.Name, syscall.SIGKILL); err != nil {
 			t.Fatal(err)
 		}
 	}
 
-	stranded := awaitLeader(f.Of(api.Role_ROLE_CONTROLLER))
+	stranded := awaitLeader(ctx, t, admin, f.Of(api.Role_ROLE_CONTROLLER))
 	others := slices.DeleteFunc(f.Of(api.Role_ROLE_CONTROLLER), func(n *api.Node) bool { return n.Name == stranded.Name })
 	relay := load(t, f.IdentityDir(f.Of(api.Role_ROLE_RELAY)[0].Name))
 	for _, n := range others {
 		go keepLink(ctx, relay, n)
 	}
-	awaitLeader(others)
+	awaitLeader(ctx, t, admin, others)
 }
 
 func TestReachIsInOrderOfWhatALeaderCanDo(t *testing.T) {

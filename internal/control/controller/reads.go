@@ -127,7 +127,7 @@ func (control) ListServices(ctx context.Context, _ *api.ListServicesRequest) (*a
 func (control) GetBuild(ctx context.Context, req *api.GetBuildRequest) (*api.Build, error) {
 	return read(ctx, func(t *term) (*api.Build, uint64, error) {
 		build, err := state.FindBuild(req.Build, visibleServices(ctx, t)...)
-		return t.leader.ShownBuild(build), t.state.DecidedIndex(), err
+		return proto.CloneOf(build), t.state.DecidedIndex(), err
 	})
 }
 

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -154,15 +152,6 @@ func (s *stores) StoresBehind() map[string]uint32 { return maps.Clone(s.behind) 
 // inReach returns those of a build's stores that have not been lost since they said that they had it.
 func (s *stores) inReach(b *api.Build) []string {
 	return slices.DeleteFunc(slices.Clone(b.GetStores()), func(store string) bool { return s.away[store] != nil })
-}
-
-// ShownBuild returns a copy of a build's record. It is ready only while stores of two regions are in reach, since one that is not may
-// have lost its disk. The record itself outlasts a short break, so that no train starts again.
-func (t *term) ShownBuild(b *api.Build) *api.Build {
-	if b = proto.CloneOf(b); b != nil && len(t.state.StoreRegions(t.stores.inReach(b))) < state.ReadyRegions {
-		b.Ready = nil
-	}
-	return b
 }
 
 // InSomeStore reports whether a connected store holds the build, or is checking it.

@@ -174,20 +174,6 @@ func TestTheLastHolderOfAForgottenServicesBuildMayNotRetire(t *testing.T) {
 	}
 }
 
-func TestABuildIsNotShownAsReadyOnTheLastWordOfAStoreThatIsGone(t *testing.T) {
-	r := newRig(t, 3, nil)
-	build := r.Publish("v1")
-	has := &api.Inventory{Builds: []string{build}}
-	r.leader.Inventory("store-a", has)
-	r.leader.StoreLost("store-b")
-	if r.runFor(time.Second); r.leader.ShownBuild(r.Svc().Build(build)).Ready != nil {
-		t.Error("it is ready with one copy in reach")
-	}
-	if r.leader.Inventory("store-b", has); r.leader.ShownBuild(r.Svc().Build(build)).Ready == nil {
-		t.Error("it is not ready once the store is back")
-	}
-}
-
 func TestAStoppedStoreMayAloneHaveTheBuildsOfAForgottenService(t *testing.T) {
 	r := newRig(t, 3, nil)
 	if err := r.leader.Summary("relay", &api.Summary{Aggregates: []*api.Aggregate{{Service: "web", GoalEpoch: 9}}}); err != nil {

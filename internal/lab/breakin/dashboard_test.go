@@ -1,6 +1,7 @@
 package breakin
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -28,18 +29,29 @@ func (f *target) serveDashboard(people *api.Provider) string {
 	return address
 }
 
+// newBrowser returns a client that follows no redirect. It has connections of its own, because any test that closes an
+// httptest.Server closes those of the default transport, and can cut an answer that has no body.
+func newBrowser() *http.Client {
+	return &http.Client{Transport: &http.Transport{}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+}
+
+// beginSignIn fails unless the dashboard sends the browser on to the provider.
+func beginSignIn(browser *http.Client, address string) error {
+	response, err := browser.Head("http://" + address + "/")
+	if err == nil && response.StatusCode != http.StatusSeeOther {
+		return errors.New(response.Status)
+	}
+	return err
+}
+
 func TestAStrangerCannotKeepPeopleFromSigningInToTheDashboard(t *testing.T) {
 	f := newTarget(t)
 	address := f.serveDashboard(f.newProvider(&api.Provider{Name: "people", ClientId: "fleetwave"}).Provider)
-	browser := &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	sentToProvider := func() bool {
-		response, err := browser.Head("http://" + address + "/")
-		return err == nil && response.StatusCode == http.StatusSeeOther
-	}
-	f.eventually("a first sign-in", sentToProvider)
+	browser := newBrowser()
+	f.eventually("a first sign-in", func() bool { return beginSignIn(browser, address) == nil })
 	for i := range 20_000 {
-		if !sentToProvider() {
-			t.Fatalf("after %d sign-ins that nobody finished, the next is refused", i)
+		if err := beginSignIn(browser, address); err != nil {
+			t.Fatalf("after %d sign-ins that nobody finished, the next is refused: %v", i, err)
 		}
 	}
 }

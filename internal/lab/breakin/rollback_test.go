@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"io"
 	"math"
-	"net/http"
 	"slices"
 	"sync"
 	"testing"
@@ -97,12 +96,11 @@ func TestARollbackGetsThroughWhileThievesTakeAllThatTheyCan(t *testing.T) {
 
 	// A stranger begins sign-ins at the shared dashboard.
 	dashboard := f.serveDashboard(f.newProvider(&api.Provider{Name: "people", ClientId: "fleetwave"}).Provider)
-	browser := &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	beginSignIn := func() bool { _, err := browser.Head("http://" + dashboard + "/"); return err == nil }
-	f.eventually("the dashboard", beginSignIn)
+	browser := newBrowser()
+	f.eventually("the dashboard", func() bool { return beginSignIn(browser, dashboard) == nil })
 	keepOn(func() {
 		for range 100 {
-			beginSignIn()
+			beginSignIn(browser, dashboard)
 		}
 	})
 

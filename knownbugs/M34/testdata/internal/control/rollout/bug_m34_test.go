@@ -7,13 +7,12 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-func TestBugM34ARolloutSucceedsWithOneCopy(t *testing.T) {
-	r := newRig(t, 3, &api.Policy{BakeMs: 60_000})
-	rollout := r.ship("v1")
-	r.runFor(10 * time.Second)
-	r.leader.Inventory("store-a", &api.Inventory{Builds: []string{rollout.Release.Build}})
+func TestBugM34ABuildWithOneCopyIsShownAsReady(t *testing.T) {
+	r := newRig(t, 3, nil)
+	build := r.Publish("v1")
+	r.leader.Inventory("store-a", &api.Inventory{Builds: []string{build}})
 	r.leader.StoreLost("store-b")
-	if r.runFor(5 * time.Minute); r.Svc().Stable() != nil && r.Svc().Build(rollout.Release.Build).Ready == nil {
-		t.Error("it has succeeded")
+	if r.runFor(10 * time.Second); r.Svc().Build(build).Ready != nil {
+		t.Error("it is still ready")
 	}
 }
