@@ -96,6 +96,8 @@ func testPrometheus(t *testing.T, fleet devtest.Fleet) {
 	fleet.Do(t, "apply", "prometheus/service.yaml")
 	fleet.Do(t, "ship", build, "--service", "prometheus")
 
+	// Any test that closes an httptest.Server closes the default transport's idle connections, and can cut an answer that has no body.
+	writer := &http.Client{Transport: &http.Transport{}}
 	stop, written := make(chan struct{}), make(chan int)
 	go func() {
 		count := 0
@@ -105,7 +107,7 @@ func testPrometheus(t *testing.T, fleet devtest.Fleet) {
 				done = true
 			case <-time.After(10 * time.Millisecond):
 			}
-			if err := writeSample(address); err != nil {
+			if err := writeSample(writer, address); err != nil {
 				t.Errorf("a write failed: %v", err)
 			}
 		}
@@ -133,7 +135,7 @@ func testPrometheus(t *testing.T, fleet devtest.Fleet) {
 }
 
 // writeSample sends one sample of the series "written" by the remote write protocol. Two must be a millisecond apart.
-func writeSample(address string) error {
+func writeSample(writer *http.Client, address string) error {
 	field := func(number protowire.Number, value []byte) []byte {
 		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), value)
 	}
@@ -141,7 +143,7 @@ func writeSample(address string) error {
 	sample := binary.LittleEndian.AppendUint64(protowire.AppendTag(nil, 1, protowire.Fixed64Type), math.Float64bits(1))
 	sample = protowire.AppendVarint(protowire.AppendTag(sample, 2, protowire.VarintType), uint64(time.Now().UnixMilli()))
 	body := snappy.Encode(nil, field(1, slices.Concat(field(1, label), field(2, sample))))
-	response, err := http.Post("http://"+address+"/api/v1/write", "application/x-protobuf", strings.NewReader(string(body)))
+	response, err := writer.Post("http://"+address+"/api/v1/write", "application/x-protobuf", strings.NewReader(string(body)))
 	if err != nil {
 		return err
 	}

@@ -186,7 +186,7 @@ type visitor struct {
 
 func (c *company) newVisitor() visitor {
 	jar, _ := cookiejar.New(nil)
-	return visitor{c, &http.Client{Jar: jar}}
+	return visitor{c, &http.Client{Jar: jar, Transport: &http.Transport{}}} // Closing an httptest.Server can cut the default transport's answers.
 }
 
 func (c *company) signIn(user string) visitor {
