@@ -99,7 +99,10 @@ func Run(ctx context.Context, config Config) error {
 	} else if err != nil {
 		log.Warn("the programs of this host's former data folder may still be running", "error", err)
 	}
-	go supervisor.RemoveIdleLinks(servicesDir, "") // A link may lead to a disk that hangs.
+	go func() { // A record or a link may lead to a disk that hangs.
+		supervisor.RemoveDeadRecords()
+		supervisor.RemoveIdleLinks(servicesDir, "")
+	}()
 	if err := linkData(os.Getenv(dataLinkEnv), dir); err != nil {
 		log.Warn("a shutdown may not drain this host's programs", "error", err)
 	}
@@ -214,18 +217,19 @@ const dataLinkEnv = "FLEETWAVE_DATA_LINK"
 func stopFormerPrograms(ctx context.Context, dir string, config Config) (err error) {
 	node := config.Identity.Node()
 	identityDir, _ := filepath.Abs(config.Identity.Dir())
+	done := map[string]bool{"": true, dir: true} // The links mostly lead to one folder.
 	for _, host := range []string{node.Name, "at " + cmp.Or(node.Address, node.Name), "in " + identityDir} {
 		link := supervisor.RunPath(fmt.Sprintf("host %s of %x", host, config.Identity.FleetFingerprint()))
-		if err = errors.Join(err, takeOverLink(ctx, link, dir, config)); ctx.Err() != nil {
+		if err = errors.Join(err, takeOverLink(ctx, link, dir, done, config)); ctx.Err() != nil {
 			break
 		}
 	}
 	return err
 }
 
-// takeOverLink points a link at the data folder, once it has drained the one that the link leads to.
-func takeOverLink(ctx context.Context, link, dir string, config Config) (err error) {
-	if former, _ := os.Readlink(link); former != "" && former != dir {
+// takeOverLink points a link at the data folder, once it has drained the one that the link leads to. Done has those that need no drain.
+func takeOverLink(ctx context.Context, link, dir string, done map[string]bool, config Config) (err error) {
+	if former, _ := os.Readlink(link); !done[former] {
 		stopping, stopped := context.WithCancel(ctx)
 		defer stopped()
 		go func() {
@@ -236,6 +240,7 @@ func takeOverLink(ctx context.Context, link, dir string, config Config) (err err
 		if err = stopPrograms(ctx, former); ctx.Err() != nil {
 			return err // The next agent goes on waiting.
 		}
+		done[former] = err == nil
 	}
 	return errors.Join(err, linkData(link, dir))
 }

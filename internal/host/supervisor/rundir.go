@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 )
@@ -25,13 +24,30 @@ func runDirOf(dir string) string { return RunPath(dir) }
 
 // RunPath returns a path in memory that belongs to a key, and that only this user can reach. It is "" if this user has no such place.
 func RunPath(key string) string {
+	parent := runParent()
+	if parent == "" {
+		return ""
+	}
+	return filepath.Join(parent, runName(ownNetwork(), key))
+}
+
+// runParent returns the folder of every RunPath, or "".
+func runParent() string {
 	parent := filepath.Join(secretFilesRoot(), fmt.Sprint("fleetwave-supervisors-", os.Geteuid()))
 	if _ = os.Mkdir(parent, 0o700); !isOwnFolder(parent) {
 		return ""
 	}
-	// Agents in different containers may use the same path.
+	return parent
+}
+
+// runName depends on the network namespace, since agents in different containers may use the same path.
+func runName(network, key string) string {
+	return fmt.Sprintf("%.12x", sha256.Sum256([]byte(network+key)))
+}
+
+func ownNetwork() string {
 	network, _ := os.Readlink("/proc/self/ns/net")
-	return filepath.Join(parent, fmt.Sprintf("%.12x", sha256.Sum256([]byte(network+key))))
+	return network
 }
 
 func isOwnFolder(path string) bool {
@@ -41,7 +57,7 @@ func isOwnFolder(path string) bool {
 
 // FoldersIn returns the services' folders within parent that have a supervisor, or what one has left. The folders themselves may be gone.
 func FoldersIn(parent string) (dirs []string) {
-	for _, r := range allRecords() {
+	for _, r := range ownHeads() {
 		if filepath.Dir(r.Dir) == parent {
 			dirs = append(dirs, r.Dir)
 		}
@@ -49,43 +65,10 @@ func FoldersIn(parent string) (dirs []string) {
 	return dirs
 }
 
-// linkKeptFor is how long a link may lead nowhere. Its agent may have other mounts than this process, and have yet to start a program.
-const linkKeptFor = time.Hour
-
-// RemoveIdleLinks removes the links that agents have put at a RunPath, to find their programs from another data folder. A link is idle if
-// no supervisor is within that subfolder of its target, and the target has just been drained, or is gone.
-func RemoveIdleLinks(subfolder, drained string) {
-	if runDirOf("") == "" {
-		return
-	}
-	parent, busy := filepath.Dir(runDirOf("")), map[string]bool{}
-	entries, _ := os.ReadDir(parent)
-	for _, entry := range entries {
-		if entry.IsDir() {
-			busy[filepath.Dir(readRecord(filepath.Join(parent, entry.Name())).Dir)] = true
-		}
-	}
-	for _, entry := range entries {
-		link := filepath.Join(parent, entry.Name())
-		target, err := os.Readlink(link)
-		if err != nil || busy[filepath.Join(target, subfolder)] {
-			continue
-		}
-		if info, err := entry.Info(); target == drained || err == nil && time.Since(info.ModTime()) > linkKeptFor && isGone(target) {
-			_ = os.Remove(link)
-		}
-	}
-}
-
-func isGone(path string) bool {
-	_, err := os.Lstat(path)
-	return os.IsNotExist(err)
-}
-
 // SpellingInUse returns the path by which running supervisors know the parent of their folders. It may differ by symbolic links, and their
 // records are found only by that one.
 func SpellingInUse(parent string) string {
-	for _, r := range allRecords() {
+	for _, r := range ownHeads() {
 		if r.Owner != 0 && r.Owner == contain.OwnerOf(filepath.Join(parent, filepath.Base(r.Dir))) && r.Owner == contain.OwnerOf(r.Dir) {
 			return filepath.Dir(r.Dir)
 		}
@@ -93,23 +76,48 @@ func SpellingInUse(parent string) string {
 	return parent
 }
 
-// allRecords returns those of this user's supervisors in this network namespace.
-func allRecords() (records []*record) {
-	if runDirOf("") == "" {
-		return nil
-	}
-	parent := filepath.Dir(runDirOf(""))
+// A head is the beginning of a record, which says whose that is. To decode whole records would take seconds where there are thousands.
+type head struct {
+	runDir string
+	Dir    string
+	Owner  contain.Owner
+}
+
+// ownHeads returns those of this user's supervisors in this network namespace.
+func ownHeads() []head {
+	network := ownNetwork()
+	return slices.DeleteFunc(headsIn(runParent()), func(h head) bool {
+		return filepath.Base(h.runDir) != runName(network, h.Dir) || !isOwnFolder(h.runDir)
+	})
+}
+
+func headsIn(parent string) (heads []head) {
 	entries, _ := os.ReadDir(parent)
 	for _, entry := range entries {
-		runDir := filepath.Join(parent, entry.Name())
-		if !entry.IsDir() || !isOwnFolder(runDir) { // Agents' links lie here too.
+		if !entry.IsDir() { // Agents' links lie here too.
 			continue
 		}
-		if r := readRecord(runDir); runDirOf(r.Dir) == runDir {
-			records = append(records, r)
+		if h, ok := readHead(filepath.Join(parent, entry.Name())); ok {
+			heads = append(heads, h)
 		}
 	}
-	return records
+	return heads
+}
+
+func readHead(runDir string) (h head, ok bool) {
+	file, err := os.Open(filepath.Join(runDir, recordName))
+	if err != nil {
+		return head{}, false
+	}
+	defer file.Close()
+	in := json.NewDecoder(file)
+	next := func(want json.Token) bool {
+		token, _ := in.Token()
+		return token == want
+	}
+	h.runDir = runDir
+	ok = next(json.Delim('{')) && next("Dir") && in.Decode(&h.Dir) == nil && next("Owner") && in.Decode(&h.Owner) == nil
+	return h, ok
 }
 
 // Processes returns those of the recorded programs of a service's folder.
@@ -125,6 +133,7 @@ func Processes(dir string) (pids []int) {
 
 // A record is what a supervisor leaves for its successor, in case it is killed.
 type record struct {
+	// Dir and Owner must come first, for readHead.
 	Dir     string // the service's folder
 	Owner   contain.Owner
 	Fronts  []frontRecord

@@ -2,6 +2,7 @@ package contain
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -93,4 +94,25 @@ func (t *tree) marked() []process {
 func OwnerOf(dir string) Owner {
 	o, _ := ownerOf(dir)
 	return o
+}
+
+// firstPIDNamespace is the kernel's fixed name for the namespace from which every process can be seen.
+const firstPIDNamespace = "pid:[4026531836]"
+
+// SeesAllProcesses is false in a container.
+func SeesAllProcesses() bool {
+	namespace, _ := os.Readlink("/proc/self/ns/pid")
+	return namespace == firstPIDNamespace
+}
+
+// OwnersInUse returns the owners whose marks some process bears, and whether none can have been missed for lack of a file descriptor.
+func OwnersInUse() (owners map[Owner]bool, complete bool) {
+	owners = map[Owner]bool{}
+	_, complete = completely(func() []int {
+		for _, pid := range numbersIn("/proc") {
+			owners[markOf(pid).owner()] = true
+		}
+		return nil
+	})
+	return owners, complete
 }
