@@ -55,6 +55,11 @@ func (svc *Service) originsOf(build string) (origins []*api.Release) {
 			origins = append(origins, r.Release)
 		}
 	}
+	return append(origins, svc.treesBuiltInto(build)...)
+}
+
+// treesBuiltInto is the part of originsOf that comes from builders.
+func (svc *Service) treesBuiltInto(build string) (origins []*api.Release) {
 	for _, c := range slices.Backward(svc.Commits) {
 		if c.Probe != nil && c.Probe.Build == build {
 			origins = append(origins, &api.Release{Commit: c.Id, Without: svc.treeOn(c, c.ProbeBaseSeq, c.Probe.Without).Without})

@@ -173,12 +173,11 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 
 // offTheBranch reports whether a build was made without some commit, and no commit on the branch has the same bytes.
 func (svc *Service) offTheBranch(build string) bool {
-	var asItIs, without bool
-	for _, c := range svc.Commits {
-		for _, r := range c.Results {
-			asItIs, without = asItIs || r.Build == build && len(r.Without) == 0, without || r.Build == build && len(r.Without) > 0
-		}
-	}
+	without := slices.ContainsFunc(svc.treesBuiltInto(build), func(tree *api.Release) bool { return len(tree.Without) > 0 })
+	// Only a result shows that. An upload may be for a round of the commit's trial, which has another tree.
+	asItIs := slices.ContainsFunc(svc.Commits, func(c *api.Commit) bool {
+		return slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Build == build && len(r.Without) == 0 })
+	})
 	return without && !asItIs && !slices.ContainsFunc(svc.keptReleases(), func(r *api.Release) bool { return r.Build == build })
 }
 
