@@ -185,9 +185,12 @@ fleetwave_end() {
 
 # A job that outlives the trap may be a server that was asked to stop, or tests that nothing waits for. Its own status tells whether all is well.
 fleetwave_after_trap() {
-	local job status
+	local job status running=()
 	for job in "${!fleetwave_jobs[@]}"; do
 		[[ -s $fleetwave_marks.$job.job && ! -e $fleetwave_marks.killed ]] && command -p sleep 0.2 && builtin kill -0 "$job" 2>/dev/null || continue
+		running[job]=
+	done
+	for job in "${!running[@]}"; do # One may end while another is awaited.
 		status=0
 		{ fleetwave_kills=true fleetwave_ends_soon "$job" 2>/dev/null && builtin wait "$job"; } || status=$?
 		if [[ $status == 0 || $status == 137 || $status == 143 ]]; then fleetwave_forget "$job"; else command -p rm -f "$fleetwave_marks.$job.left"; fi

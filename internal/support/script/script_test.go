@@ -418,24 +418,28 @@ func TestStricterChecksSpareSoundScripts(t *testing.T) {
 
 func TestACommandThatSavesItsOutputForACheckMustNotFail(t *testing.T) {
 	for text, want := range map[string]string{
-		"if crash >log && grep FAILED log; then exit 1; fi":                    fails,
-		`if true && crash >"$log" 2>&1 && grep FAILED <${log}; then die; fi`:   fails,
-		"if crash | tee log && grep FAILED log; then die; fi":                  fails,
-		"if crash >log && true && [ -s log ]; then die; fi":                    fails,
-		`if out=$(crash) && echo "$out" | grep FAILED; then die; fi`:           fails,
-		"crash >log && grep FAILED log && die || true":                         fails,
-		"if echo FAILED >log && grep -q FAILED log; then die; fi":              fails,
-		"if echo fine >log && grep FAILED log; then die; fi":                   "end",
-		"if crash && grep TODO log; then die; fi":                              "end",
-		"if crash >/dev/null && grep TODO /dev/null; then die; fi":             "end",
-		"if crash >>log && false >>log; then die; fi":                          "end",
-		"if crash >log && grep up log; then echo up; fi":                       "end",
-		"if grep TODO /dev/null >log && grep -v ok log; then die; fi":          "end",
-		`if tool=$(command -v no-such) && "$tool" -V | grep old; then die; fi`: "end",
-		`if v=$(crash 2>/dev/null) && [ "$v" = old ]; then die; fi`:            "end",
-		`if hits=$(echo a | grep b) && [ -n "$hits" ]; then die; fi`:           "end",
-		"set +e; if crash >log && grep FAILED log; then die; fi":               "end",
-		"for i in 1; do crash >log && grep -q up log && break || true; done":   "end",
+		"if crash >log && grep FAILED log; then exit 1; fi":                       fails,
+		`if true && crash >"$log" 2>&1 && grep FAILED <${log}; then die; fi`:      fails,
+		"if crash | tee log && grep FAILED log; then die; fi":                     fails,
+		"if crash >log && true && [ -s log ]; then die; fi":                       fails,
+		`if out=$(crash) && echo "$out" | grep FAILED; then die; fi`:              fails,
+		"crash >log && grep FAILED log && die || true":                            fails,
+		"if echo FAILED >log && grep -q FAILED log; then die; fi":                 fails,
+		"if echo fine >log && grep FAILED log; then die; fi":                      "end",
+		"if crash && grep TODO log; then die; fi":                                 "end",
+		"if crash >/dev/null && grep TODO /dev/null; then die; fi":                "end",
+		"if crash >>log && false >>log; then die; fi":                             "end",
+		"if crash >log && grep up log; then echo up; fi":                          "end",
+		"if grep TODO /dev/null >log && grep -v ok log; then die; fi":             "end",
+		`if tool=$(command -v no-such) && "$tool" -V | grep old; then die; fi`:    "end",
+		`if v=$(crash 2>/dev/null) && [ "$v" = old ]; then die; fi`:               "end",
+		`if hits=$(echo a | grep b) && [ -n "$hits" ]; then die; fi`:              "end",
+		`lsof() { return 1; }; if v=$(lsof -ti :80) && [ -n "$v" ]; then die; fi`: "end",
+		`lsof() { echo 1; }; if v=$(lsof -ti :80) && [ -n "$v" ]; then die; fi`:   fails,
+		`fuser() { return 1; }; v=$(fuser 80/tcp) && [ -n "$v" ] && die || true`:  "end",
+		`v=$(crash || true) && [ -n "$v" ] && die || true`:                        "end",
+		"set +e; if crash >log && grep FAILED log; then die; fi":                  "end",
+		"for i in 1; do crash >log && grep -q up log && break || true; done":      "end",
 	} {
 		if got := run(t, "cd $TMPDIR; log=log; crash() { return 139; }; die() { exit 1; }\n"+text+"\necho end", Build); got != want {
 			t.Errorf("%q gave %q, want %q", text, got, want)
@@ -492,24 +496,48 @@ func TestAnEscapeInOneEchoChangesNoOthersData(t *testing.T) {
 
 func TestToSleepDoesNotDealWithTheFailureOfALastTry(t *testing.T) {
 	for text, want := range map[string]string{
-		"for c in false false; do $c && break || sleep 0; done":                             fails,
-		"for c in false false; do $c && break || { echo $?; sleep 0; }; done":               "1 1 fails",
-		"for c in false; do $c && break || (echo again && sleep 0); done":                   "again fails",
-		"f() { for c in false; do $c && return 0 || sleep 0; done; }; f":                    fails,
-		"for c in false true; do $c && break || false && break || sleep 0; done":            "end",
-		"for c in 1; do false && break || sleep 0; if true; then break; fi; done":           "end",
-		"for c in false true false; do $c && break || sleep 0; done":                        "end",
-		"for c in false true; do $c | cat && { echo got; break; } || sleep $(echo 0); done": "got end",
-		"for c in false true; do $c $(echo a) && break || sleep 0; done":                    "end",
-		"(for c in false; do $c && break || sleep 0; done) || echo without":                 "without end",
-		"f() { for c in false; do $c && return || sleep 0; done; echo other; }; f":          "other end",
-		"for c in false; do $c && break || true; sleep 0; done":                             "end",
-		"for c in 1; do [ -e /nowhere ] && break || sleep 0; done":                          "end",
-		`if [ -n "$(ls / | sh /nowhere)" ]; then exit 1; fi`:                                fails,
-		`if [ -n "$(ls /nowhere | sh -c cat)" ]; then exit 1; fi`:                           "end",
+		"for c in false false; do $c && break || sleep 0; done":                                       fails,
+		"for c in false false; do $c && break || { echo $?; sleep 0; }; done":                         "1 1 fails",
+		"for c in false; do $c && break || (echo again && sleep 0); done":                             "again fails",
+		"f() { for c in false; do $c && return 0 || sleep 0; done; }; f":                              fails,
+		"for c in false true; do $c && break || false && break || sleep 0; done":                      "end",
+		"for c in 1; do false && break || sleep 0; if true; then break; fi; done":                     "end",
+		"for c in false; do if false; then continue; fi; $c && break || sleep 0; done":                fails,
+		"for c in false true; do $c || continue; $c && break || sleep 0; done":                        "end",
+		"f() { for c in false; do true || return 1; $c && break || sleep 0; done; }; f":               fails,
+		"f() { for c in false; do $c && break || sleep 0; true && return; done; }; f":                 "end",
+		"f() { for c in false true; do $c && return || $c && break || sleep 0; done; }; f":            "end",
+		"f() { for c in false; do $c && return || sleep 0; if true; then break; fi; done; }; f":       "end",
+		"for a in 1; do for c in false true; do $c && continue 2; $c && break || sleep 0; done; done": "end",
+		"for c in false true false; do $c && break || sleep 0; done":                                  "end",
+		"for c in false true; do $c | cat && { echo got; break; } || sleep $(echo 0); done":           "got end",
+		"for c in false true; do $c $(echo a) && break || sleep 0; done":                              "end",
+		"(for c in false; do $c && break || sleep 0; done) || echo without":                           "without end",
+		"f() { for c in false; do $c && return || sleep 0; done; echo other; }; f":                    "other end",
+		"for c in false; do $c && break || true; sleep 0; done":                                       "end",
+		"for c in 1; do [ -e /nowhere ] && break || sleep 0; done":                                    "end",
+		`if [ -n "$(ls / | sh /nowhere)" ]; then exit 1; fi`:                                          fails,
+		`if [ -n "$(ls /nowhere | sh -c cat)" ]; then exit 1; fi`:                                     "end",
 	} {
 		if got := run(t, text+"\necho end", Build); got != want {
 			t.Errorf("%q gave %q, want %q", text, got, want)
 		}
+	}
+}
+
+func TestAJobThatEndsWhileAnotherIsAwaitedIsJudgedToo(t *testing.T) {
+	for status, want := range map[string]string{"0": "end", "1": "end fails"} {
+		t.Run(status, func(t *testing.T) {
+			t.Parallel()
+			// The second job ends once the script is waiting for the first, and the first once the second has gone.
+			text := `cd $TMPDIR; await() { until [ -s $1 ] || [ ! -e /proc/$$ ]; do sleep 0.05; done; }; trap 'kill $server' EXIT; sleep 60 >&- & server=$!
+{ await second; while [ -e /proc/$(<second) ]; do sleep 0.05; done; } &
+{ await awaited; echo $BASHPID >second; exit ` + status + `; } &
+eval "own_$(declare -f fleetwave_ends_soon)"; fleetwave_ends_soon() { echo yes >awaited; own_fleetwave_ends_soon "$@"; }
+echo end`
+			if got := run(t, text, Build); got != want {
+				t.Errorf("it gave %q, want %q", got, want)
+			}
+		})
 	}
 }

@@ -126,9 +126,11 @@ func lastOf(stmts ...*syntax.Stmt) *syntax.Stmt {
 
 // retries reports whether a statement is a loop with such a line.
 func retries(stmt *syntax.Stmt, jumps ...string) bool {
-	// After || the shell takes a failure as dealt with. That stands if the loop has another way out, which may be a success.
+	// After || the shell takes a failure as dealt with. That stands if the loop has another `break`, which may be a success.
+	// A `return` never comes to the loop's end, and a `continue` only once the tries have run out.
 	isTry := func(line *syntax.Stmt) bool {
-		return isTry(line, jumps...) && (binary(line, syntax.OrStmt) == nil || waysOut(stmt) == 1)
+		or := binary(line, syntax.OrStmt)
+		return isTry(line, jumps...) && (or == nil || breaksIn(stmt) == breaksIn(lastOf(binary(or.X, syntax.AndStmt).Y)))
 	}
 	switch loop := stmt.Cmd.(type) {
 	case *syntax.ForClause:
@@ -139,10 +141,9 @@ func retries(stmt *syntax.Stmt, jumps ...string) bool {
 	return false
 }
 
-// waysOut counts the commands in a loop that may leave it, or skip the rest of a round.
-func waysOut(loop *syntax.Stmt) (n int) {
-	syntax.Walk(loop, func(node syntax.Node) bool {
-		if stmt, ok := node.(*syntax.Stmt); ok && calls(stmt, "break", "return", "continue") {
+func breaksIn(within *syntax.Stmt) (n int) {
+	syntax.Walk(within, func(node syntax.Node) bool {
+		if stmt, ok := node.(*syntax.Stmt); ok && calls(stmt, "break") {
 			n++
 		}
 		return true
@@ -465,7 +466,7 @@ func isProbe(stmt *syntax.Stmt) bool {
 		return (isOwn || runsAFile || calls(member, "xargs") && len(call.Args) > 1) && !mentions(member, lookUpCommand)
 	}
 	discardsErrors := func(r *syntax.Redirect) bool { return r.N != nil && r.N.Value == "2" && r.Word.Lit() == "/dev/null" }
-	looksUp := calls(first, "command", "which", "type", "ls", "cat", "find", "stat", "readlink", "pgrep", "pidof", "printenv", "getent", "id", "git", "diff", "cmp", "expr", "pwd")
+	looksUp := calls(first, "command", "which", "type", "ls", "cat", "find", "stat", "readlink", "pgrep", "pidof", "lsof", "fuser", "printenv", "getent", "id", "git", "diff", "cmp", "expr", "pwd")
 	return !slices.ContainsFunc(rest, runsMore) && (slices.ContainsFunc(first.Redirs, discardsErrors) || looksUp && (!mentions(first, execOption) || mentions(first, lookUpCommand)))
 }
 
