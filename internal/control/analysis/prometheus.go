@@ -78,6 +78,19 @@ func clockAhead(theirs, asked, answered time.Time) time.Duration {
 	return 0
 }
 
+// clocksAgree is how far apart two readings of one moment may be.
+const clocksAgree = 5 * time.Second
+
+// onTheirClock returns a cohort's time by the clock of Prometheus, which is so far ahead of this one. The time may have been stamped
+// before this clock went wrong. It then needs no correction, which shows if counting back on their clock leads to the same moment.
+func onTheirClock(of rollout.Cohort, ahead time.Duration) time.Time {
+	stamped, counted := time.UnixMilli(of.AsOfUnixMs), time.UnixMilli(of.CountedBackUnixMs)
+	if counted.Sub(stamped) > clocksAgree && counted.Add(ahead).Sub(stamped).Abs() <= clocksAgree {
+		return time.UnixMilli(min(of.AsOfUnixMs, counted.Add(ahead).UnixMilli()))
+	}
+	return stamped.Add(ahead)
+}
+
 func passIfFinite(value float64, more string) rollout.Finding {
 	if math.IsInf(value, 0) {
 		return noNumber("no data for the new hosts", infinite(value))
@@ -94,7 +107,7 @@ func (s server) query(ctx context.Context, q *rollout.Analysis, of rollout.Cohor
 	// With no time given Prometheus uses its own clock, which is the one that its samples are on.
 	var asOf time.Time
 	if of.AsOfUnixMs != 0 {
-		asOf = time.UnixMilli(of.AsOfUnixMs).Add(ahead)
+		asOf = onTheirClock(of, ahead)
 	}
 	answer, warnings, _, err := v1.NewAPI(wholeAnswers{client}).Query(ctx, fillIn(q, of), asOf)
 	if _, tooLong := errors.AsType[*http.MaxBytesError](err); tooLong {

@@ -165,3 +165,33 @@ func TestThePastIsAskedForByPrometheussOwnClock(t *testing.T) {
 		}
 	}
 }
+
+func TestABaselineIsFoundWhateverHasBecomeOfTheClocks(t *testing.T) {
+	for name, c := range map[string]struct{ wasAhead, isAhead, stoodStill time.Duration }{
+		"the wall clock has jumped ahead":    {isAhead: time.Hour},
+		"it has been set back to the time":   {wasAhead: time.Hour},
+		"fleet time has stood still":         {stoodStill: time.Hour},
+		"that, under a clock that is ahead":  {wasAhead: 3 * time.Hour, isAhead: 3 * time.Hour, stoodStill: time.Hour},
+		"that, under a clock that is behind": {wasAhead: -time.Hour, isAhead: -time.Hour, stoodStill: time.Hour},
+	} {
+		baseline := time.Now().Add(-c.isAhead - 2*time.Hour)
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			at, value := time.Now().Add(-c.isAhead), "50"
+			if seconds, err := strconv.ParseFloat(r.FormValue("time"), 64); err == nil {
+				if at, value = time.UnixMilli(int64(seconds*1000)), "NaN"; at.Sub(baseline).Abs() < 10*time.Minute {
+					value = "1"
+				}
+			}
+			fmt.Fprint(w, vector(fmt.Sprintf(`, "value": [%.3f, %q]`, float64(at.UnixMilli())/1000, value), ""))
+		}))
+		defer server.Close()
+		stamped, counted := baseline.Add(c.wasAhead).UnixMilli(), baseline.Add(c.isAhead+c.stoodStill).UnixMilli()
+		got := analysis.Run(t.Context(), &rollout.Analysis{
+			Comparison: &api.Comparison{Prometheus: server.URL, Query: "errors", MaxRatio: new(2.0)},
+			Old:        rollout.Cohort{Build: "old", Hosts: []string{"h1"}, AsOfUnixMs: min(stamped, counted), CountedBackUnixMs: counted},
+		}, nil)
+		if got.Result != rollout.Bad {
+			t.Errorf("if %s, it gave %+v", name, got)
+		}
+	}
+}

@@ -58,7 +58,8 @@ func (p *progress) comparesWithThePast(c *api.Comparison) bool {
 // been set since, and fleet time may have stood still. So it takes the earlier of the two answers, which cannot show the new release.
 func (p *progress) cohortAtBaseline(hosts *roaring.Bitmap) Cohort {
 	old, at := p.cohort(p.Previous, hosts), baseline(p.svc, p.Rollout)
-	old.AsOfUnixMs = min(at.WallUnixMs, p.stamp.WallUnixMs-(p.stamp.FleetMs-at.FleetMs))
+	old.CountedBackUnixMs = p.stamp.WallUnixMs - (p.stamp.FleetMs - at.FleetMs)
+	old.AsOfUnixMs = min(at.WallUnixMs, old.CountedBackUnixMs)
 	return old
 }
 

@@ -42,6 +42,8 @@ type Cohort struct {
 	Hosts []string `json:"hosts"`
 	// AsOfUnixMs is a time at which the hosts ran the build. It is set only if they no longer do.
 	AsOfUnixMs int64 `json:"as_of_unix_ms,omitempty"`
+	// CountedBackUnixMs is that time as the present wall clock has it, less the fleet time that has passed. It is never the earlier one.
+	CountedBackUnixMs int64 `json:"-"`
 }
 
 // A Result is the outcome of an analysis.
