@@ -15,8 +15,9 @@ The scripts of these bugs no longer show them. Those who fixed them know of thes
 | K18 | A binary client that names waves must state its bake. |
 | K36 | Copies of a host count as one healthy host until a relay has noticed them, which it must do again after a restart, and then as one missing host, however many they are. |
 | CN180 | A retry with `\|\| echo` or `\|\| /bin/sleep` passes when every try fails. So do the cases `flag`, `while` and `status` of its script. |
-| CN182 | A change that is undone by hand, under a subject that does not begin with `Revert "`, is an ordinary commit. |
+| CN182 | A change that is undone by hand, under a subject that does not begin with `Revert "` and a message that names neither its commit nor its request, is an ordinary commit. |
 | CN188 | A small wave may not move a figure that is selected by `$build`. |
+| CN200 | A wall clock that was behind at the baseline, and has been set right, still has the last wave compared with too early a time. |
 | CO115 | It remains under an installed launcher of 0.3.0. |
 | GE21 | It remains for a goal of 0.3.0, and if no builder has reported the hosts' commit by the time of `keep`. |
 | OP50 | It remains if the relays have restarted too. |

@@ -28,20 +28,19 @@ var (
 
 // revertedByForge returns the newest earlier commit of the branch that has the number or the title which a revert gives, and that it undoes.
 func (m *mirror) revertedByForge(ctx context.Context, c commit) ([]string, error) {
-	title := revertSubject.FindStringSubmatch(c.message)
-	if title == nil || len(c.parents) == 0 {
+	title, number := revertSubject.FindStringSubmatch(c.message), revertedRequest.FindStringSubmatch(c.message)
+	if title == nil && number == nil || len(c.parents) == 0 {
 		return nil, nil
 	}
 	earlier, err := m.log(ctx, "--first-parent", fmt.Sprint("-", maxRevertDistance), c.firstParent())
 	if err != nil {
 		return nil, err
 	}
-	number := revertedRequest.FindStringSubmatch(c.message)
 	named := slices.DeleteFunc(earlier, func(e commit) bool {
 		request := mergedRequest.FindStringSubmatch(e.message)
 		below, _, _ := strings.Cut(e.body, "\n") // A request's merge has the title below its subject.
-		return !(number != nil && slices.Contains(request, number[1]) || request != nil && below == title[1] ||
-			e.Subject == title[1] || squashedRequest.ReplaceAllString(e.Subject, "") == title[1])
+		hasTitle := title != nil && (request != nil && below == title[1] || e.Subject == title[1] || squashedRequest.ReplaceAllString(e.Subject, "") == title[1])
+		return !(hasTitle || number != nil && slices.Contains(request, number[1]))
 	})
 	for _, e := range slices.Backward(named[max(len(named)-maxNamesakes, 0):]) {
 		if undone, err := m.undoes(ctx, c, e); err != nil || undone {

@@ -15,6 +15,9 @@ func TestARevertByAForgesButtonCountsIfItLeavesNothing(t *testing.T) {
 		"a squashed request": {merge: "Add it (#42)", revert: "Revert \"Add a\" (#44)\n\nReverts corvane/web#42"},
 		"only a title":       {merge: "Add a (#42)", revert: "Revert \"Add a\" (#44)"},
 		"a merge's title":    {merge: "Merge pull request #42 from corvane/a\n\nAdd a", revert: "Revert \"Add a\""},
+		"another title":      {merge: "Add it (#42)", revert: "revert: add it (#44)\n\nReverts corvane/web#42"},
+		"Gitea's":            {merge: "Add a (#42)", revert: "revert ID\n\nrevert Add a (#42)"},
+		"a part, by Gitea":   {merge: "Add a (#42)", revert: "revert ID\n\nrevert Add a (#42)", keeps: true},
 		"a part":             {merge: "Add a (#42)", revert: "Revert \"Add a\" (#44)", keeps: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -27,7 +30,7 @@ func TestARevertByAForgesButtonCountsIfItLeavesNothing(t *testing.T) {
 			if w.git("rm", "c.txt"); !c.keeps {
 				w.git("rm", "b.txt")
 			}
-			revert := w.commit(c.revert)
+			revert := w.commit(strings.Replace(c.revert, "ID", bad, 1))
 			w.git("push", "origin", "main")
 
 			space, release := w.builder(Config{}).workspace("web")

@@ -23,6 +23,8 @@ var (
 	// revertLine is the line with which git says what a commit reverts. For a merge, git goes on after a comma.
 	// `git revert --reference` abbreviates the id, and `git merge --squash` indents the messages that it quotes.
 	revertLine = regexp.MustCompile(`(?m)^(?: {4})*This reverts commit ([0-9a-f]{7,64})\b`)
+	// giteaRevert is the subject that the Revert button of Gitea and Forgejo writes.
+	giteaRevert = regexp.MustCompile(`^revert ([0-9a-f]{40}|[0-9a-f]{64})( \(#\d+\))?$`)
 	// dependsOnLine is the trailer with which an author names commits that a change needs, and commitID matches one of those.
 	dependsOnLine = regexp.MustCompile(`(?mi)^[ \t*-]*Depends-On[ \t]*:(.*(?:\n[ \t]+[0-9a-f]{7,64}\b.*)*)`)
 	commitID      = regexp.MustCompile(`\b[0-9a-f]{7,64}\b`)
@@ -43,6 +45,9 @@ func revertedIn(message string) (ids []string) {
 // reverts returns the whole ids of the commits that a commit says it reverts.
 func (m *mirror) reverts(ctx context.Context, c commit) (ids []string, err error) {
 	names := revertedIn(c.message)
+	if named := giteaRevert.FindStringSubmatch(c.Subject); named != nil && !slices.Contains(names, named[1]) {
+		names = append(names, named[1])
+	}
 	if len(names) == 0 {
 		return m.revertedByForge(ctx, c)
 	}
