@@ -160,6 +160,9 @@ func (s *State) leaveForgeWithSource(svc *Service) {
 // leaveForge notes what the forge must be told of a service that is being deleted: that its commits are no longer on their way, and that
 // its reverts are no longer wanted. The token is kept until then.
 func (s *State) leaveForge(svc *Service) {
+	if svc.Forge == nil && svc.HasLeftForge() {
+		return // It has lost its source, and the forge is still being told.
+	}
 	if svc.ForgeLeft = nil; svc.Forge == nil {
 		return
 	}

@@ -213,8 +213,9 @@ func TestAForgeIsToldOfTheCommitsThatARemovedSourceDrops(t *testing.T) {
 	applyChanged(l, forgeAt("https://forge.example", "forge"))
 	l.Merge("waiting")
 	svc := l.Svc()
-	for range 2 {
-		applyChanged(l, func(spec *api.Service) { spec.Source = nil })
+	removeSource := func(l *Log) { applyChanged(l, func(spec *api.Service) { spec.Source = nil }) }
+	for _, order := range []func(*Log){removeSource, removeSource, func(l *Log) { orderDeletion(l) }} {
+		order(l)
 		if !slices.Equal(svc.ForgeToTell().GetAbandoned(), []string{"waiting"}) || l.ForgeToken(svc.Spec) == nil || svc.ForgeSource().GetForge() == nil {
 			t.Fatalf("the forge's record is %v", svc.ForgeToTell())
 		}
