@@ -3263,8 +3263,11 @@ type ServiceRecord struct {
 	FileChanges []*FileChange `protobuf:"bytes,681,rep,name=file_changes,json=fileChanges,proto3" json:"file_changes,omitempty"`
 	// The sequence of the release that was shipped despite the present freeze.
 	DespiteFreezeSequence uint64 `protobuf:"varint,5800,opt,name=despite_freeze_sequence,json=despiteFreezeSequence,proto3" json:"despite_freeze_sequence,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The fleet times of operators' latest orders to freeze the service, and to pause one of its rollouts.
+	FreezeOrderedMs int64 `protobuf:"varint,5801,opt,name=freeze_ordered_ms,json=freezeOrderedMs,proto3" json:"freeze_ordered_ms,omitempty"`
+	PauseOrderedMs  int64 `protobuf:"varint,5802,opt,name=pause_ordered_ms,json=pauseOrderedMs,proto3" json:"pause_ordered_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -3713,6 +3716,20 @@ func (x *ServiceRecord) GetFileChanges() []*FileChange {
 func (x *ServiceRecord) GetDespiteFreezeSequence() uint64 {
 	if x != nil {
 		return x.DespiteFreezeSequence
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetFreezeOrderedMs() int64 {
+	if x != nil {
+		return x.FreezeOrderedMs
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetPauseOrderedMs() int64 {
+	if x != nil {
+		return x.PauseOrderedMs
 	}
 	return 0
 }
@@ -5764,7 +5781,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xf6\x15\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xce\x16\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x122\n" +
 	"\bunshared\x18\x99C \x01(\v2\x15.fleetwave.v1.ReleaseR\bunshared\x12)\n" +
@@ -5834,7 +5851,9 @@ const file_log_proto_rawDesc = "" +
 	"\x11recipe_changed_ms\x18\xe8\x01 \x01(\x03R\x0frecipeChangedMs\x12\"\n" +
 	"\ffile_version\x18\xa8\x05 \x01(\rR\vfileVersion\x12<\n" +
 	"\ffile_changes\x18\xa9\x05 \x03(\v2\x18.fleetwave.v1.FileChangeR\vfileChanges\x127\n" +
-	"\x17despite_freeze_sequence\x18\xa8- \x01(\x04R\x15despiteFreezeSequence\x1a<\n" +
+	"\x17despite_freeze_sequence\x18\xa8- \x01(\x04R\x15despiteFreezeSequence\x12+\n" +
+	"\x11freeze_ordered_ms\x18\xa9- \x01(\x03R\x0ffreezeOrderedMs\x12)\n" +
+	"\x10pause_ordered_ms\x18\xaa- \x01(\x03R\x0epauseOrderedMs\x1a<\n" +
 	"\x0eGaveWayMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbb\x01\n" +

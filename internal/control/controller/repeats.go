@@ -12,6 +12,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -19,6 +20,14 @@ import (
 // This file gives the repeat of an order the first answer.
 
 func (control) GetKeyUse(ctx context.Context, req *api.GetKeyUseRequest) (*api.GetKeyUseResponse, error) {
+	if req.OrderKey == "" && req.Service != "" && fleet.RoleFor(caller(ctx), req.Service) >= api.Role_ROLE_DEPLOY {
+		// A ship is beginning. A restart sets the clock back to the log's last entry, and later orders must not then seem earlier.
+		tick := new(api.Command)
+		if out := termOf(ctx).submit(tick); out.Err != nil {
+			return nil, refusal(out.Err)
+		}
+		return &api.GetKeyUseResponse{FleetMs: tick.At.FleetMs}, nil
+	}
 	by := caller(ctx).GetName()
 	counts := func(r *api.OrderReceipt) bool { return r.By == by || r.Applied != nil && r.Service == req.Service }
 	return read(ctx, func(t *term) (*api.GetKeyUseResponse, uint64, error) {

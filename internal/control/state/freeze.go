@@ -47,7 +47,7 @@ func (s *State) freeze(svc *Service, by, reason string) error {
 		return reject(Invalid, "freezing a service needs a reason, for whoever wonders why nothing ships")
 	}
 	svc.addFreeze(by, by+": "+reason)
-	svc.Next = nil
+	svc.Next, svc.FreezeOrderedMs = nil, s.data.Now.FleetMs
 	s.record(by, "froze %s: %s", svc.Name(), reason)
 	return nil
 }

@@ -12,11 +12,18 @@ import (
 // byVerdictIn, with a stage's name, is the author of a withdrawal that no operator has ordered.
 const byVerdictIn = "the verdict in stage "
 
-// checkNoLaterOrder refuses a ship if an operator has shipped, stopped or withdrawn a release since it was begun. It is then the older
-// order, and would undo that. Ships are ranked by when they were begun, however long each took to hash and upload.
-func (svc *Service) checkNoLaterOrder(build string, begunMs int64) error {
-	if begunMs == 0 {
+// checkNoLaterOrder refuses a ship if an operator has shipped, paused, stopped or withdrawn a release, or frozen the service, since it was
+// begun. It is then the older order, and would undo that. Ships are ranked by when they were begun, however long each took to hash and upload.
+func (svc *Service) checkNoLaterOrder(build string, req *api.StartRolloutRequest) error {
+	const refusal = "during the upload %s, and this would undo that: if it is still wanted, run the command again"
+	begunMs := req.BegunFleetMs
+	switch {
+	case begunMs == 0:
 		return nil
+	case req.DespiteFreeze && svc.FrozenBecause != "" && svc.FreezeOrderedMs > begunMs:
+		return reject(Conflict, refusal, "an operator froze "+svc.Name()+" ("+svc.FrozenBecause+")")
+	case svc.Running().GetPausedBy() != "" && svc.PauseOrderedMs > begunMs:
+		return reject(Conflict, refusal, "an operator paused rollout "+svc.Running().Id+" ("+svc.Running().PausedBy+")")
 	}
 	for _, r := range slices.Backward(svc.Rollouts) {
 		shipped := r.ChosenBecause == "" && !r.SettingsOnly && r.Release.Build != build
@@ -33,7 +40,7 @@ func (svc *Service) checkNoLaterOrder(build string, begunMs int64) error {
 		default:
 			continue
 		}
-		return reject(Conflict, "during the upload %s, and this would undo that: if it is still wanted, run the command again", later)
+		return reject(Conflict, refusal, later)
 	}
 	return nil
 }

@@ -50,3 +50,29 @@ func TestAShipUndoesNoOrderThatCameAfterItWasBegun(t *testing.T) {
 		})
 	}
 }
+
+func TestAShipPassesNoFreezeOrPauseThatCameAfterItWasBegun(t *testing.T) {
+	l := New(t, 3, nil)
+	freeze := func() {
+		l.Must(&api.Command{By: "bob", Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "an incident"}}})
+	}
+	steer := func(action api.SteerRequest_Action) {
+		l.Must(&api.Command{By: "bob", Kind: &api.Command_Steer{Steer: &api.SteerRequest{Rollout: l.Svc().Running().Id, Action: action}}})
+	}
+	shipped(l, "v1")
+	freeze()
+	slow := begun(l, "v2")
+	freeze()
+	rejected(l, slow, "during the upload an operator froze")
+	l.Must(begun(l, "v2"))
+
+	slow = begun(l, "v3")
+	steer(api.SteerRequest_ACTION_PAUSE)
+	rejected(l, slow, "during the upload an operator paused")
+	l.Must(begun(l, "v3"))
+
+	slow = begun(l, "v4")
+	steer(api.SteerRequest_ACTION_PAUSE)
+	steer(api.SteerRequest_ACTION_RESUME)
+	l.Must(slow)
+}

@@ -87,7 +87,7 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 	if err := svc.checkHolds(build.Id, commit); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(svc.checkOwnPolicy(req.Policy), svc.checkNoLaterOrder(build.Id, req.BegunFleetMs)); err != nil {
+	if err := cmp.Or(svc.checkOwnPolicy(req.Policy), svc.checkNoLaterOrder(build.Id, req)); err != nil {
 		return nil, err
 	}
 	running := svc.Running()
@@ -522,6 +522,7 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 	switch req.Action {
 	case api.SteerRequest_ACTION_PAUSE:
 		did, r.PausedBy = "paused", withReason(r.PausedBy, cmd.By+suffix(": ", req.Reason))
+		svc.PauseOrderedMs = s.data.Now.FleetMs
 	case api.SteerRequest_ACTION_RESUME:
 		if req.PausedBy == "" && pausedBySeveral(r) {
 			return nil, reject(Conflict, "several operators have paused rollout %s (%s): once none of them needs that any more, "+
