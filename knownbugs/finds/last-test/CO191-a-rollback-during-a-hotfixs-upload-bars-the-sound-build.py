@@ -1,5 +1,5 @@
 """A service is frozen. An operator ships a hotfix with --despite-freeze, thinks better of it during the upload, and runs a plain `rollback`.
-That withdraws and bars the sound build. Right: it is refused, as in the control, where the service is not frozen."""
+That withdraws and bars the sound build. Right: it is refused, or hits the hotfix, as in the control, where it comes after the ship."""
 from lib import *
 
 globals().update(helpers('core-fixes-3'))
@@ -7,13 +7,12 @@ globals().update(helpers('core-fixes-3'))
 
 def scenario():
     fleet(), apply(service()), ship('b1'), ship('b2')
-    if not CONTROL:
-        must_fw('freeze', 'web', '--reason', 'holiday')
-    stores = [pid for store in STORES for pid in pids(store)]
+    must_fw('freeze', 'web', '--reason', 'holiday')
+    stores = [] if CONTROL else [pid for store in STORES for pid in pids(store)]
     for pid in stores:  # This stands in for a large build.
         os.kill(pid, signal.SIGSTOP)
-    shipping = subprocess.Popen([BINARY, 'ship', build('b3'), '-s', 'web', *['--despite-freeze'] * (not CONTROL)])
-    time.sleep(3)
+    shipping = subprocess.Popen([BINARY, 'ship', build('b3'), '-s', 'web', '--despite-freeze'])
+    shipping.wait(60) if CONTROL else time.sleep(3)
     rollback = subprocess.Popen([BINARY, 'rollback', 'web', '--reason', 'the wrong hotfix'])
     time.sleep(2)
     for pid in stores:
