@@ -8,7 +8,7 @@
 
 **Fix.** The jobs that have outlived the trap are listed first, and each is then judged by its status.
 
-**What is left.** A job that fails during the trap, or within 0.2 s for each job after it, is still taken to have been stopped by it. That is how a server ends too. It is a form of K10.
+**What is left.** A job that fails during the trap, or within 0.2 s for each job after it, is still taken to have been stopped by it. So is one that ends later by SIGKILL or SIGTERM, as under `timeout -s KILL`, which is the script's `CASE=killed`. A server that a trap has asked to stop ends in those ways too. `knownbugs/run K10` shows the second.
 
 **Cost.** None.
 

@@ -8,6 +8,8 @@
 
 **Fix.** Only another `break` counts. It alone can leave after a success, and come to the loop's end with the status of an earlier try. A `return` never comes there, and a `continue` only once the tries have run out.
 
+A tester (a model) then found that the `break` of an inner loop counted too (CO221). It no longer does, unless it has a number.
+
 **Cost.** Such a loop now has the limit of [TR152](TR152-sound-scripts-that-fail.md) too.
 
 **Test.** `script.TestToSleepDoesNotDealWithTheFailureOfALastTry`

@@ -509,6 +509,8 @@ func TestToSleepDoesNotDealWithTheFailureOfALastTry(t *testing.T) {
 		"f() { for c in false true; do $c && return || $c && break || sleep 0; done; }; f":            "end",
 		"f() { for c in false; do $c && return || sleep 0; if true; then break; fi; done; }; f":       "end",
 		"for a in 1; do for c in false true; do $c && continue 2; $c && break || sleep 0; done; done": "end",
+		"for c in false; do while :; do break; done; $c && break || sleep 0; done":                    fails,
+		"for c in false; do $c && break || sleep 0; for j in 1; do break 2; done; done":               "end",
 		"for c in false true false; do $c && break || sleep 0; done":                                  "end",
 		"for c in false true; do $c | cat && { echo got; break; } || sleep $(echo 0); done":           "got end",
 		"for c in false true; do $c $(echo a) && break || sleep 0; done":                              "end",

@@ -141,10 +141,23 @@ func retries(stmt *syntax.Stmt, jumps ...string) bool {
 	return false
 }
 
+// breaksIn counts the `break`s in a statement, apart from those that only leave a loop inside it.
 func breaksIn(within *syntax.Stmt) (n int) {
+	var innerLoopEnds uint
 	syntax.Walk(within, func(node syntax.Node) bool {
-		if stmt, ok := node.(*syntax.Stmt); ok && calls(stmt, "break") {
-			n++
+		stmt, ok := node.(*syntax.Stmt)
+		if !ok {
+			return true
+		}
+		switch cmd := stmt.Cmd.(type) {
+		case *syntax.ForClause, *syntax.WhileClause:
+			if stmt != within {
+				innerLoopEnds = max(innerLoopEnds, cmd.End().Offset())
+			}
+		case *syntax.CallExpr:
+			if calls(stmt, "break") && (len(cmd.Args) > 1 || start(stmt) >= innerLoopEnds) {
+				n++
+			}
 		}
 		return true
 	})

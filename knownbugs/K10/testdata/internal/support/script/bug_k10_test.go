@@ -26,3 +26,12 @@ func TestBugCN180ACheckThatCrashesPassesForAnAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestBugCN206AJobThatIsKilledAfterATrapPasses(t *testing.T) {
+	const text = `cd $TMPDIR; trap 'kill $server' EXIT; sleep 60 >&- & server=$!
+{ until [ -e awaited ] || [ ! -e /proc/$$ ]; do sleep 0.05; done; exit 137; } &
+eval "own_$(declare -f fleetwave_ends_soon)"; fleetwave_ends_soon() { touch awaited; own_fleetwave_ends_soon "$@"; }`
+	if run(t, text, Build) != fails {
+		t.Error("it passes")
+	}
+}
