@@ -208,20 +208,22 @@ func TestAForgeIsNotLeftWithAnOpenProposalWhileItAnswers(t *testing.T) {
 }
 
 func TestAForgeIsToldOfTheCommitsThatARemovedSourceDrops(t *testing.T) {
-	l := New(t, 3, nil)
-	l.Must(setSecret("forge", "forge-1"))
-	applyChanged(l, forgeAt("https://forge.example", "forge"))
-	l.Merge("waiting")
-	svc := l.Svc()
 	removeSource := func(l *Log) { applyChanged(l, func(spec *api.Service) { spec.Source = nil }) }
-	for _, order := range []func(*Log){removeSource, removeSource, func(l *Log) { orderDeletion(l) }} {
-		order(l)
-		if !slices.Equal(svc.ForgeToTell().GetAbandoned(), []string{"waiting"}) || l.ForgeToken(svc.Spec) == nil || svc.ForgeSource().GetForge() == nil {
-			t.Fatalf("the forge's record is %v", svc.ForgeToTell())
+	for _, next := range []func(*Log){removeSource, func(l *Log) { orderDeletion(l) }} {
+		l := New(t, 3, nil)
+		l.Must(setSecret("forge", "forge-1"))
+		applyChanged(l, forgeAt("https://forge.example", "forge"))
+		l.Merge("waiting")
+		svc := l.Svc()
+		for _, order := range []func(*Log){removeSource, next} {
+			order(l)
+			if !slices.Equal(svc.ForgeToTell().GetAbandoned(), []string{"waiting"}) || l.ForgeToken(svc.Spec) == nil || svc.ForgeSource().GetForge() == nil {
+				t.Fatalf("the forge's record is %v", svc.ForgeToTell())
+			}
 		}
-	}
-	l.Must(&api.Command{Kind: &api.Command_ForgeReport{ForgeReport: &api.ForgeReport{SinceIndex: svc.ForgeToTell().SinceIndex, WoundUp: true}}})
-	if svc.ForgeToTell() != nil || l.ForgeToken(svc.Spec) != nil {
-		t.Errorf("the forge's record is still %v", svc.ForgeToTell())
+		l.Must(&api.Command{Kind: &api.Command_ForgeReport{ForgeReport: &api.ForgeReport{SinceIndex: svc.ForgeToTell().SinceIndex, WoundUp: true}}})
+		if svc.ForgeToTell() != nil || l.ForgeToken(svc.Spec) != nil {
+			t.Errorf("the forge's record is still %v", svc.ForgeToTell())
+		}
 	}
 }
