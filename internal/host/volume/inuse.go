@@ -17,6 +17,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
@@ -77,6 +78,13 @@ func (h Home) ShowsAStore(since time.Time) bool {
 		}
 		return !setUp[f.digest()] && !f.predates
 	})
+}
+
+// mustFollow reports whether a change of user would leave a store's files behind. Hidden ones from before firstUse count if the service is
+// stop-first: that mark may be younger than the store, after an upgrade or an emptied data folder.
+func (h Home) mustFollow(run *api.Run) bool {
+	return h.ShowsAStore(time.Now().Add(time.Hour)) ||
+		run.GetReplace() == api.Run_REPLACE_STOP_FIRST && h.mayHave(func(f keptFile) bool { return f.predates && !f.isLog() })
 }
 
 // IsOnlySetUp reports whether the next start can move no client's write into a hidden file. A hidden log may be a store's, which does just that.

@@ -2,8 +2,11 @@ package volume
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 func TestAToolsMarkDoesNotPutAHomeInUse(t *testing.T) {
@@ -98,6 +101,27 @@ func TestAUsersLoginAndOlderHiddenFilesShowNoStore(t *testing.T) {
 	}
 	if write(".dump"); !home.ShowsAStore(time.Now()) {
 		t.Error("a later dump does not")
+	}
+}
+
+func TestAStopFirstProgramsOlderHiddenFilesMustFollowIt(t *testing.T) {
+	needRoot(t)
+	home := Home{path: t.TempDir(), note: t.TempDir() + "/user.set-up", owner: 5001}
+	write := func(name string) { do(t, os.WriteFile(home.path+"/"+name, []byte("17"), 0o600)) }
+	mark, later := strings.TrimSuffix(home.note, ".set-up")+".first.set-up", time.Now().Add(time.Hour)
+	do(t, os.Chown(home.path, 5001, -1), os.WriteFile(mark, nil, 0o600), os.Chtimes(mark, later, later))
+	store := &api.Run{Replace: api.Run_REPLACE_STOP_FIRST}
+	write(".bashrc")
+	if write(".app.log"); home.mustFollow(store) {
+		t.Error("a login's file or a log counts")
+	}
+	write(".ledger")
+	if home.NoteSetUp(later); !home.mustFollow(store) {
+		t.Error("the store would start without its ledger")
+	}
+	do(t, os.Rename(home.path+"/.ledger", home.path+"/.gitconfig"))
+	if home.mustFollow(&api.Run{}) {
+		t.Error("an older file holds up a service that may keep nothing")
 	}
 }
 

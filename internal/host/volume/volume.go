@@ -17,7 +17,6 @@ import (
 	"os/user"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -104,7 +103,7 @@ func (k *Keeper) CheckHomeFollows(service string, former, next *api.Run) error {
 		home = OwnHome(path)
 	}
 	accepted := filepath.Join(UsersDir(k.recordsDir()), fmt.Sprintf("%s.leaves-%s", service, cmp.Or(former.User, "home")))
-	if isFile(accepted) || !home.ShowsAStore(time.Now().Add(time.Hour)) {
+	if isFile(accepted) || !home.mustFollow(former) {
 		return nil
 	}
 	return fmt.Errorf("it would lose its home %s: drain the host and move the files or, to start without them, run `install -D /dev/null %s` there", home.path, accepted)
