@@ -53,6 +53,8 @@ func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
 	svc.StopFirstThrough = last.StopFirstThrough
 	if inRollout >= 0 {
 		s.adoptRollout(svc, cmd, last, inRollout, stages)
+	} else {
+		s.adoptTurnsBack(svc, last)
 	}
 	s.keepSettings(svc, last, recorded)
 	s.placeForgottenHosts(svc, stages)
@@ -272,12 +274,13 @@ func (s *State) adoptRollout(svc *Service, keep *api.Command, last *api.Goal, st
 	r := s.lostRollout(svc, stage, release, svc.StableIn(stage))
 	policy, lacks := svc.lostPolicy(last)
 	if lacks != "" {
-		r.PausedBy = keep.By + ": the controllers have lost its " + lacks + ", and it would be checked less than was meant"
+		r.PausedBy = keep.By + ": the controllers have lost its " + lacks + checkedLess
 	}
 	r.Policy, r.SettingsOnly = policy, stage == 0 && release.Build == r.Previous.GetBuild()
 	r.CountedHosts, r.HostCount = fleet.EncodeHosts(counted), uint32(counted.GetCardinality())
 	r.CanaryHosts = encodeIfAny(roaring.And(s.outOfCountAsCanaries(svc), s.HostsIn(svc, stage)))
 	r.IgnoredHosts = encodeIfAny(svc.ignoredAmong(s.countableIn(svc, stage)))
+	r.ExcludedHosts = encodeIfAny(s.excludedIn(svc, stage))
 	if stage > 0 {
 		r.FromSeq, r.ToSeq = 0, 0
 	}

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"crypto/sha256"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -48,4 +49,17 @@ func (svc *Service) lostPolicy(last *api.Goal) (policy *api.Policy, lacks string
 		lacks = "comparisons"
 	}
 	return policy, lacks
+}
+
+// checkedLess ends the reason for which keep pauses a rollout whose policy lacks something.
+const checkedLess = ", and it would be checked less than was meant"
+
+// checkResumeCompares refuses to resume such a rollout once the file has other comparisons, which its operator would expect it to make.
+func (svc *Service) checkResumeCompares(r *api.Rollout) error {
+	inFile := comparisonsDigest(svc.Spec.Policy)
+	if strings.Contains(r.PausedBy, checkedLess) && inFile != nil && !bytes.Equal(inFile, comparisonsDigest(r.Policy)) {
+		return reject(Conflict, "rollout %s would not make the comparisons of the file, which came after `keep`: "+
+			"run `fleetwave abort %[1]s`, and ship its build again", r.Id)
+	}
+	return nil
 }

@@ -54,3 +54,22 @@ func TestKeepPausesARolloutWhoseChecksAreLost(t *testing.T) {
 		}
 	}
 }
+
+func TestARolloutIsNotResumedWithoutTheComparisonsThatCameBackAfterKeep(t *testing.T) {
+	compare := func(p *api.Policy) {
+		p.BakeMs, p.Comparisons = 60_000, []*api.Comparison{{Name: "errors", Command: []string{"check-errors"}, IntervalMs: 10_000}}
+	}
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	kept(l, restoredAfter(l, func() { applyPolicy(l, compare); baking(l, "v2") }))
+	resume := func() *api.Command { return steerBy("ann", l.Svc().Running().Id, api.SteerRequest_ACTION_RESUME) }
+	applyPolicy(l, compare)
+	rejected(l, resume(), "would not make the comparisons")
+	applyPolicy(l, func(p *api.Policy) { p.Comparisons = nil })
+	l.Must(resume())
+
+	// An operator's own pause ends whatever the file says.
+	l.Must(steerBy("ann", l.Svc().Running().Id, api.SteerRequest_ACTION_PAUSE))
+	applyPolicy(l, compare)
+	l.Must(resume())
+}

@@ -219,7 +219,7 @@ func (a *app) printKept(ctx context.Context, service string, now *api.GetService
 	}
 	if now.ActiveRollout != "" {
 		if r, _ := a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: now.ActiveRollout}); r.GetPausedBy() != "" {
-			a.printf("  Some hosts have rollout %s, which is paused until `fleetwave resume %[1]s`.", r.Id)
+			a.printf("  Some hosts have rollout %s, which is paused until `fleetwave resume %[1]s` (by %s).", r.Id, r.PausedBy)
 		}
 	}
 	if now.FrozenBecause != "" {
