@@ -273,6 +273,9 @@ func (s *State) adoptRollout(svc *Service, keep *api.Command, last *api.Goal, st
 	s.adoptBuild(svc, release)
 	r := s.lostRollout(svc, stage, release, svc.StableIn(stage))
 	policy, lacks := svc.lostPolicy(last)
+	if lacks == "" && r.Previous != nil && slices.ContainsFunc(policy.Comparisons, func(c *api.Comparison) bool { return c.MaxRatio != nil }) {
+		lacks = "baseline for max_ratio" // The last wave would be compared with the time of this order, when hosts ran the release already.
+	}
 	if lacks != "" {
 		r.PausedBy = keep.By + ": the controllers have lost its " + lacks + checkedLess
 	}

@@ -73,3 +73,17 @@ func TestARolloutIsNotResumedWithoutTheComparisonsThatCameBackAfterKeep(t *testi
 	applyPolicy(l, compare)
 	l.Must(resume())
 }
+
+func TestKeepPausesARolloutThatWouldBeComparedWithItself(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	applyPolicy(l, func(p *api.Policy) {
+		p.BakeMs, p.Comparisons = 60_000, []*api.Comparison{{
+			Name: "errors", Prometheus: "http://prometheus.test", Query: `errors{host=~"$hosts"}`, MaxRatio: new(1.5), IntervalMs: 10_000,
+		}}
+	})
+	kept(l, restoredAfter(l, func() { baking(l, "v2") }))
+	if pausedBy := l.Svc().Running().PausedBy; !strings.Contains(pausedBy, "baseline") {
+		t.Errorf("it is paused by %q", pausedBy)
+	}
+}
