@@ -8,6 +8,8 @@
 
 **Fix.** `keep` pauses such a rollout, and says that it has lost the baseline, as it does for lost comparisons. To carry the time in the goal would spare the pause. That changes the protocol, and was not tried.
 
-**Cost.** One more order after a restore. An operator who resumes, and does not abort and ship again, accepts the weaker comparison.
+**What is left.** A rollout that is resumed is still compared with itself. So is the build if it is shipped again soon after an abort, since its baseline then goes back to the time of `keep` (CO222).
+
+**Cost.** One more order after a restore.
 
 **Test.** `TestKeepPausesARolloutThatWouldBeComparedWithItself` in internal/control/state, and the tester's script.
