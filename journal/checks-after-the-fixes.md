@@ -36,9 +36,27 @@ Two more models, which wrote no fix, ran these beside a run of CI.
 | Six scenarios that upgrade 0.3.0, `chaos --mixed`, and two days on real processes | They pass. |
 | The old scripts | **OR3 was back,** so [its cause was undone](bugs/CN102-slow-ship.md). 308 are gone, 9 show and are open, six cannot be staged as before, and two did not finish. |
 | `explore`, 250 seeds | No violation. |
-| `explore --days`, 300 seeds | One resembles GE20. **Seed 507060250 broke `where-miscounts`,** for an unknown reason. |
+| `explore --days`, 300 seeds | One resembles GE20. Seed 507060250 broke `where-miscounts`, which [turned out to be GE20](bugs/GE20-where-misses-commits-under-a-lost-tip.md). |
 | Twelve planted bugs | Seven were caught, and two did not finish. `overtake-a-suspect` has too few seeds. **`keep-the-sides` and `an-answer-is-contact` were missed,** for unknown reasons. |
 | The record of clients' requests, 8 seeds | Two alarms, each a 502 at the moment when a dying build exited, were judged false. |
 | The last mends | CO190, CO191 and CO192, which are forms of open bugs. |
 
-A lead, seen only in a simulation: `ship --build` may accept an unfinished build that leaves commits out.
+A lead from a simulation, that `ship --build` accepts an unfinished build that leaves commits out, was true. It is TR150.
+
+## On 2411f951, and the fixes after it
+
+CI refused that commit for two tests that fail now and then, FL11 and FL12. A third, FL10, had failed once before, and a search for more found FL13.
+
+| Who (all are models) | Result |
+|---|---|
+| A tester of [the core](../knownbugs/finds/core-6/FINDS.md) | Four bugs. Its record of 25 runs, with about 1,500 faults and 200,000 requests, broke no promise. Those loads name each rollback's rollout, so they cannot show CO200. |
+| A tester of [the connectors](../knownbugs/finds/connectors-6/FINDS.md) | Seven bugs, three of them caused by earlier fixes. |
+| A tester of [the operator's tools](../knownbugs/finds/operations-5/FINDS.md) | Eleven bugs, nine of them after a restore. |
+| A tester of [the fixes for those](../knownbugs/finds/late-fixes/FINDS.md) | Three bugs. One was caused by a draft, and mended. |
+
+No fix was tried for CO200, CO203, CO222, CN201, CN203, CN204, OP93, OP94, OP96 to OP100 or TR151. The worst are CO200 and CO203: a repeat whose first try never reached the log looks like a new order.
+An order would have to say what its giver saw, and under a printed `--key` too. Testers keep finding bugs at about the same rate, so expect more, above all where `keep` takes a rollout over.
+
+The 326 old scripts ran again on d80e5819. Nine show a bug that is open, six cannot be staged, as before, and the rest no longer show theirs.
+The scripts of CO190, CN200, CN206, OP91 and OP95 now pass, though other forms of those bugs remain.
+OP98's script showed its bug in every run of its tester's, and in none of four on an idle machine, one of them on 2411f951. Hosts got the old build there. The difference is unexplained, so it stays open.
