@@ -57,6 +57,6 @@ CI refused that commit for two tests that fail now and then, FL11 and FL12. A th
 No fix was tried for CO200, CO203, CO222, CN201, CN203, CN204, OP93, OP94, OP96 to OP100 or TR151. The worst are CO200 and CO203: a repeat whose first try never reached the log looks like a new order.
 An order would have to say what its giver saw, and under a printed `--key` too. Testers keep finding bugs at about the same rate, so expect more, above all where `keep` takes a rollout over.
 
-The 326 old scripts ran again on d80e5819. Nine show a bug that is open, six cannot be staged, as before, and the rest no longer show theirs.
+The 326 old scripts ran again on d80e5819. Ten show a bug that is open, six cannot be staged, as before, and the rest no longer show theirs.
 The scripts of CO190, CN200, CN206, OP91 and OP95 now pass, though other forms of those bugs remain.
 OP98's script showed its bug in every run of its tester's, and in none of four on an idle machine, one of them on 2411f951. Hosts got the old build there. The difference is unexplained, so it stays open.
