@@ -82,7 +82,7 @@ func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SteerRequest_Action.Descriptor instead.
 func (SteerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32, 0}
+	return file_control_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -148,7 +148,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48, 0}
+	return file_control_proto_rawDescGZIP(), []int{51, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -204,7 +204,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59, 0}
+	return file_control_proto_rawDescGZIP(), []int{62, 0}
 }
 
 type Done struct {
@@ -1053,7 +1053,9 @@ type ServiceOrder struct {
 	// For Thaw: commits that an operator has rolled back may ship again, although nothing has been merged, held or reverted since.
 	ShipAgain bool `protobuf:"varint,581,opt,name=ship_again,json=shipAgain,proto3" json:"ship_again,omitempty"`
 	// For Thaw: it may end the freezes of several operators.
-	All           bool `protobuf:"varint,582,opt,name=all,proto3" json:"all,omitempty"`
+	All bool `protobuf:"varint,582,opt,name=all,proto3" json:"all,omitempty"`
+	// Required for Thaw: the id of the freeze to end. The order is refused if the service has been frozen again since.
+	Freeze        string `protobuf:"bytes,8200,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1137,6 +1139,13 @@ func (x *ServiceOrder) GetAll() bool {
 	return false
 }
 
+func (x *ServiceOrder) GetFreeze() string {
+	if x != nil {
+		return x.Freeze
+	}
+	return ""
+}
+
 type GetServiceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -1196,6 +1205,8 @@ type GetServiceResponse struct {
 	Goal          *GoalView              `protobuf:"bytes,2,opt,name=goal,proto3" json:"goal,omitempty"`
 	ActiveRollout string                 `protobuf:"bytes,3,opt,name=active_rollout,json=activeRollout,proto3" json:"active_rollout,omitempty"`
 	FrozenBecause string                 `protobuf:"bytes,4,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
+	// The id of that freeze, which a thaw must name.
+	Freeze string `protobuf:"bytes,8200,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	// The newest commit known.
 	Head            string           `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
 	HostCount       uint32           `protobuf:"varint,6,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
@@ -1284,6 +1295,13 @@ func (x *GetServiceResponse) GetActiveRollout() string {
 func (x *GetServiceResponse) GetFrozenBecause() string {
 	if x != nil {
 		return x.FrozenBecause
+	}
+	return ""
+}
+
+func (x *GetServiceResponse) GetFreeze() string {
+	if x != nil {
+		return x.Freeze
 	}
 	return ""
 }
@@ -1406,8 +1424,10 @@ type BarredBuild struct {
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Always false. Settings that fail on the stable build are rejected, and bar nothing.
 	OnlyWithItsSettings bool `protobuf:"varint,3,opt,name=only_with_its_settings,json=onlyWithItsSettings,proto3" json:"only_with_its_settings,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The bar's id, which LiftBar must name.
+	Bar           string `protobuf:"bytes,8200,opt,name=bar,proto3" json:"bar,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BarredBuild) Reset() {
@@ -1459,6 +1479,13 @@ func (x *BarredBuild) GetOnlyWithItsSettings() bool {
 		return x.OnlyWithItsSettings
 	}
 	return false
+}
+
+func (x *BarredBuild) GetBar() string {
+	if x != nil {
+		return x.Bar
+	}
+	return ""
 }
 
 // A service's goal as the API shows it, in terms of the running rollout and its waves.
@@ -2341,15 +2368,303 @@ func (x *ListRolloutsResponse) GetRollouts() []*Rollout {
 	return nil
 }
 
+type FindTargetRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The order as it is to be sent, but for its target.
+	//
+	// Types that are valid to be assigned to Order:
+	//
+	//	*FindTargetRequest_Rollback
+	//	*FindTargetRequest_Steer
+	//	*FindTargetRequest_Approve
+	//	*FindTargetRequest_Thaw
+	//	*FindTargetRequest_LiftBar
+	Order         isFindTargetRequest_Order `protobuf_oneof:"order"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindTargetRequest) Reset() {
+	*x = FindTargetRequest{}
+	mi := &file_control_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindTargetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindTargetRequest) ProtoMessage() {}
+
+func (x *FindTargetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindTargetRequest.ProtoReflect.Descriptor instead.
+func (*FindTargetRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *FindTargetRequest) GetOrder() isFindTargetRequest_Order {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *FindTargetRequest) GetRollback() *RollbackRequest {
+	if x != nil {
+		if x, ok := x.Order.(*FindTargetRequest_Rollback); ok {
+			return x.Rollback
+		}
+	}
+	return nil
+}
+
+func (x *FindTargetRequest) GetSteer() *SteerRequest {
+	if x != nil {
+		if x, ok := x.Order.(*FindTargetRequest_Steer); ok {
+			return x.Steer
+		}
+	}
+	return nil
+}
+
+func (x *FindTargetRequest) GetApprove() *ApproveRequest {
+	if x != nil {
+		if x, ok := x.Order.(*FindTargetRequest_Approve); ok {
+			return x.Approve
+		}
+	}
+	return nil
+}
+
+func (x *FindTargetRequest) GetThaw() *ServiceOrder {
+	if x != nil {
+		if x, ok := x.Order.(*FindTargetRequest_Thaw); ok {
+			return x.Thaw
+		}
+	}
+	return nil
+}
+
+func (x *FindTargetRequest) GetLiftBar() *LiftBarRequest {
+	if x != nil {
+		if x, ok := x.Order.(*FindTargetRequest_LiftBar); ok {
+			return x.LiftBar
+		}
+	}
+	return nil
+}
+
+type isFindTargetRequest_Order interface {
+	isFindTargetRequest_Order()
+}
+
+type FindTargetRequest_Rollback struct {
+	Rollback *RollbackRequest `protobuf:"bytes,1,opt,name=rollback,proto3,oneof"`
+}
+
+type FindTargetRequest_Steer struct {
+	Steer *SteerRequest `protobuf:"bytes,2,opt,name=steer,proto3,oneof"`
+}
+
+type FindTargetRequest_Approve struct {
+	Approve *ApproveRequest `protobuf:"bytes,3,opt,name=approve,proto3,oneof"`
+}
+
+type FindTargetRequest_Thaw struct {
+	Thaw *ServiceOrder `protobuf:"bytes,4,opt,name=thaw,proto3,oneof"`
+}
+
+type FindTargetRequest_LiftBar struct {
+	LiftBar *LiftBarRequest `protobuf:"bytes,5,opt,name=lift_bar,json=liftBar,proto3,oneof"`
+}
+
+func (*FindTargetRequest_Rollback) isFindTargetRequest_Order() {}
+
+func (*FindTargetRequest_Steer) isFindTargetRequest_Order() {}
+
+func (*FindTargetRequest_Approve) isFindTargetRequest_Order() {}
+
+func (*FindTargetRequest_Thaw) isFindTargetRequest_Order() {}
+
+func (*FindTargetRequest_LiftBar) isFindTargetRequest_Order() {}
+
+type FindTargetResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *OrderTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// The target in words.
+	Description string `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	// The order's key has been used. The target is that of the key's first order, and nothing will be carried out now.
+	KeyUsed bool `protobuf:"varint,3,opt,name=key_used,json=keyUsed,proto3" json:"key_used,omitempty"`
+	// The order named enough of its target already.
+	Named         bool `protobuf:"varint,4,opt,name=named,proto3" json:"named,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindTargetResponse) Reset() {
+	*x = FindTargetResponse{}
+	mi := &file_control_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindTargetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindTargetResponse) ProtoMessage() {}
+
+func (x *FindTargetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindTargetResponse.ProtoReflect.Descriptor instead.
+func (*FindTargetResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *FindTargetResponse) GetTarget() *OrderTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *FindTargetResponse) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *FindTargetResponse) GetKeyUsed() bool {
+	if x != nil {
+		return x.KeyUsed
+	}
+	return false
+}
+
+func (x *FindTargetResponse) GetNamed() bool {
+	if x != nil {
+		return x.Named
+	}
+	return false
+}
+
+// What an order acts on. Each field that is set belongs in the order's field of the same name.
+type OrderTarget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rollout       string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Wave          uint32                 `protobuf:"varint,2,opt,name=wave,proto3" json:"wave,omitempty"`
+	Pause         string                 `protobuf:"bytes,3,opt,name=pause,proto3" json:"pause,omitempty"`
+	SecretVersion uint32                 `protobuf:"varint,4,opt,name=secret_version,json=secretVersion,proto3" json:"secret_version,omitempty"`
+	Freeze        string                 `protobuf:"bytes,5,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Bar           string                 `protobuf:"bytes,6,opt,name=bar,proto3" json:"bar,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderTarget) Reset() {
+	*x = OrderTarget{}
+	mi := &file_control_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderTarget) ProtoMessage() {}
+
+func (x *OrderTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderTarget.ProtoReflect.Descriptor instead.
+func (*OrderTarget) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *OrderTarget) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *OrderTarget) GetWave() uint32 {
+	if x != nil {
+		return x.Wave
+	}
+	return 0
+}
+
+func (x *OrderTarget) GetPause() string {
+	if x != nil {
+		return x.Pause
+	}
+	return ""
+}
+
+func (x *OrderTarget) GetSecretVersion() uint32 {
+	if x != nil {
+		return x.SecretVersion
+	}
+	return 0
+}
+
+func (x *OrderTarget) GetFreeze() string {
+	if x != nil {
+		return x.Freeze
+	}
+	return ""
+}
+
+func (x *OrderTarget) GetBar() string {
+	if x != nil {
+		return x.Bar
+	}
+	return ""
+}
+
 type RollbackRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	Reason  string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	// If set, the order is refused unless this is a rollout that it would undo, and no newer build of its stage would go with it. If it is
-	// not set, the order is refused just after another rollback, and after a rollout of secrets only.
+	// The rollout to undo, which is required unless secret is set. The order is refused if a newer build of its stage would go with it.
+	// With to, it is the newest rollout that may be undone.
 	Rollout string `protobuf:"bytes,4,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	// If set, the order is about the release that this stage is rolling out or else runs, and not about the newest.
+	// If set, FindTarget answers with the rollout that this stage is getting or else runs, and not with the newest.
 	Stage string `protobuf:"bytes,170,opt,name=stage,proto3" json:"stage,omitempty"`
 	// Hosts stop a program that has been rolled back before they start its successor, even if it is healthy. If the rollout has been
 	// rolled back already, that is all that the order does.
@@ -2357,14 +2672,16 @@ type RollbackRequest struct {
 	// If set, every release after this one is undone. It is named by its rollout, its build or its commit.
 	To string `protobuf:"bytes,580,opt,name=to,proto3" json:"to,omitempty"`
 	// If set, only this secret goes back, to its previous version. No other rollback changes a secret's version.
-	Secret        string `protobuf:"bytes,581,opt,name=secret,proto3" json:"secret,omitempty"`
+	Secret string `protobuf:"bytes,581,opt,name=secret,proto3" json:"secret,omitempty"`
+	// Required with secret: the version to take away. The order is refused if hosts have another by now.
+	SecretVersion uint32 `protobuf:"varint,8200,opt,name=secret_version,json=secretVersion,proto3" json:"secret_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2693,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2706,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RollbackRequest) GetKey() string {
@@ -2448,6 +2765,13 @@ func (x *RollbackRequest) GetSecret() string {
 	return ""
 }
 
+func (x *RollbackRequest) GetSecretVersion() uint32 {
+	if x != nil {
+		return x.SecretVersion
+	}
+	return 0
+}
+
 type ApproveRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2455,7 +2779,8 @@ type ApproveRequest struct {
 	// The stage to be entered. It may be empty if only one stage has such a release waiting.
 	Stage string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	// The order is about the oldest waiting release that has no approval, and that has this build, has this commit and
-	// succeeded in this rollout. Each of the three may be empty, or a prefix. A commit names only a release that was made to ship it.
+	// succeeded in this rollout. At least one of the three is required, and each may be a prefix.
+	// A commit names only a release that was made to ship it.
 	// An obsolete release is approved only if build is set.
 	Build         string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
 	Commit        string `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`
@@ -2467,7 +2792,7 @@ type ApproveRequest struct {
 
 func (x *ApproveRequest) Reset() {
 	*x = ApproveRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2804,7 @@ func (x *ApproveRequest) String() string {
 func (*ApproveRequest) ProtoMessage() {}
 
 func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2817,7 @@ func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRequest.ProtoReflect.Descriptor instead.
 func (*ApproveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ApproveRequest) GetKey() string {
@@ -2550,14 +2875,16 @@ type LiftBarRequest struct {
 	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	Build   string                 `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
 	// What was at fault instead. It must be given.
-	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Required: the id of the bar. The order is refused if the build has been barred again since.
+	Bar           string `protobuf:"bytes,8200,opt,name=bar,proto3" json:"bar,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LiftBarRequest) Reset() {
 	*x = LiftBarRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2896,7 @@ func (x *LiftBarRequest) String() string {
 func (*LiftBarRequest) ProtoMessage() {}
 
 func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2909,7 @@ func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftBarRequest.ProtoReflect.Descriptor instead.
 func (*LiftBarRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LiftBarRequest) GetKey() string {
@@ -2613,19 +2940,28 @@ func (x *LiftBarRequest) GetReason() string {
 	return ""
 }
 
+func (x *LiftBarRequest) GetBar() string {
+	if x != nil {
+		return x.Bar
+	}
+	return ""
+}
+
 type SteerRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Rollout string                 `protobuf:"bytes,2,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Action  SteerRequest_Action    `protobuf:"varint,3,opt,name=action,proto3,enum=fleetwave.v1.SteerRequest_Action" json:"action,omitempty"`
 	Reason  string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	// The operator named a service, and this was its newest rollout. A repeat of the order may find another, and is still a repeat.
+	// Set by commands up to version 0.4.0 if the operator named a service. Their repeat may name a newer rollout, and is still a repeat.
 	ByService bool `protobuf:"varint,5,opt,name=by_service,json=byService,proto3" json:"by_service,omitempty"`
 	// The state that the operator saw. If these are set, the order is refused unless this wave is the open one, counting from 1, or if
 	// the rollout's paused_by has become another.
 	Wave     uint32 `protobuf:"varint,680,opt,name=wave,proto3" json:"wave,omitempty"`
 	PausedBy string `protobuf:"bytes,681,opt,name=paused_by,json=pausedBy,proto3" json:"paused_by,omitempty"`
-	// In place of rollout: a service, for its newest rollout, or else a rollout's id. It needs no read, which a bare majority may be unable to answer.
+	// If set, a resume is refused unless this is the id of the rollout's pause.
+	Pause string `protobuf:"bytes,8200,opt,name=pause,proto3" json:"pause,omitempty"`
+	// For FindTarget, in place of rollout: a service, for its newest rollout, or else a rollout's id.
 	ServiceOrRollout string `protobuf:"bytes,5900,opt,name=service_or_rollout,json=serviceOrRollout,proto3" json:"service_or_rollout,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2633,7 +2969,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2981,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2994,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SteerRequest) GetKey() string {
@@ -2710,6 +3046,13 @@ func (x *SteerRequest) GetPausedBy() string {
 	return ""
 }
 
+func (x *SteerRequest) GetPause() string {
+	if x != nil {
+		return x.Pause
+	}
+	return ""
+}
+
 func (x *SteerRequest) GetServiceOrRollout() string {
 	if x != nil {
 		return x.ServiceOrRollout
@@ -2728,7 +3071,7 @@ type GetCommitRequest struct {
 
 func (x *GetCommitRequest) Reset() {
 	*x = GetCommitRequest{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +3083,7 @@ func (x *GetCommitRequest) String() string {
 func (*GetCommitRequest) ProtoMessage() {}
 
 func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +3096,7 @@ func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetCommitRequest) GetService() string {
@@ -2812,7 +3155,7 @@ type GetCommitResponse struct {
 
 func (x *GetCommitResponse) Reset() {
 	*x = GetCommitResponse{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3167,7 @@ func (x *GetCommitResponse) String() string {
 func (*GetCommitResponse) ProtoMessage() {}
 
 func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3180,7 @@ func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetCommitResponse) GetService() string {
@@ -3010,7 +3353,7 @@ type CommitInStage struct {
 
 func (x *CommitInStage) Reset() {
 	*x = CommitInStage{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3365,7 @@ func (x *CommitInStage) String() string {
 func (*CommitInStage) ProtoMessage() {}
 
 func (x *CommitInStage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3378,7 @@ func (x *CommitInStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitInStage.ProtoReflect.Descriptor instead.
 func (*CommitInStage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CommitInStage) GetName() string {
@@ -3087,7 +3430,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3442,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3455,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PublishRequest) GetKey() string {
@@ -3162,7 +3505,7 @@ type CommitOrder struct {
 
 func (x *CommitOrder) Reset() {
 	*x = CommitOrder{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3517,7 @@ func (x *CommitOrder) String() string {
 func (*CommitOrder) ProtoMessage() {}
 
 func (x *CommitOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3530,7 @@ func (x *CommitOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOrder.ProtoReflect.Descriptor instead.
 func (*CommitOrder) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CommitOrder) GetKey() string {
@@ -3229,7 +3572,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3584,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3597,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RebuildRequest) GetKey() string {
@@ -3292,7 +3635,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3647,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3660,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -3369,7 +3712,7 @@ type CommitTimes struct {
 
 func (x *CommitTimes) Reset() {
 	*x = CommitTimes{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3724,7 @@ func (x *CommitTimes) String() string {
 func (*CommitTimes) ProtoMessage() {}
 
 func (x *CommitTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3737,7 @@ func (x *CommitTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTimes.ProtoReflect.Descriptor instead.
 func (*CommitTimes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CommitTimes) GetQueueMs() int64 {
@@ -3444,7 +3787,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3799,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3812,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -3497,7 +3840,7 @@ type ListCanaryRunsRequest struct {
 
 func (x *ListCanaryRunsRequest) Reset() {
 	*x = ListCanaryRunsRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3852,7 @@ func (x *ListCanaryRunsRequest) String() string {
 func (*ListCanaryRunsRequest) ProtoMessage() {}
 
 func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3865,7 @@ func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListCanaryRunsRequest) GetService() string {
@@ -3549,7 +3892,7 @@ type ListCanaryRunsResponse struct {
 
 func (x *ListCanaryRunsResponse) Reset() {
 	*x = ListCanaryRunsResponse{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3904,7 @@ func (x *ListCanaryRunsResponse) String() string {
 func (*ListCanaryRunsResponse) ProtoMessage() {}
 
 func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3917,7 @@ func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListCanaryRunsResponse) GetRuns() []*CanaryRun {
@@ -3604,7 +3947,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3959,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3972,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -3699,7 +4042,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +4054,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +4067,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -3756,7 +4099,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +4111,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +4124,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -3848,7 +4191,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3860,7 +4203,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +4216,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HostService) GetService() string {
@@ -3961,7 +4304,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4316,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4329,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -4040,7 +4383,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +4395,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4065,7 +4408,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -4099,7 +4442,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4454,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4467,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -4200,7 +4543,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4212,7 +4555,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4225,7 +4568,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -4252,7 +4595,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4264,7 +4607,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4620,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -4305,7 +4648,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4317,7 +4660,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4330,7 +4673,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -4360,7 +4703,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4372,7 +4715,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4728,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -4422,7 +4765,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4434,7 +4777,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4447,7 +4790,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -4486,7 +4829,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4841,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4854,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 type DescribeResponse struct {
@@ -4564,7 +4907,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4576,7 +4919,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4589,7 +4932,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -4783,7 +5126,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +5138,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4808,7 +5151,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -4830,7 +5173,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4842,7 +5185,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4855,7 +5198,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -4888,7 +5231,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4900,7 +5243,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4913,7 +5256,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -4931,7 +5274,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4943,7 +5286,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4956,7 +5299,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 type BackupPart struct {
@@ -4972,7 +5315,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4984,7 +5327,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4997,7 +5340,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -5041,7 +5384,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5053,7 +5396,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5066,7 +5409,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *KeepRequest) GetKey() string {
@@ -5128,7 +5471,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5140,7 +5483,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5153,7 +5496,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -5174,7 +5517,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5186,7 +5529,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5199,7 +5542,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -5234,7 +5577,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5246,7 +5589,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5259,7 +5602,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -5289,7 +5632,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5301,7 +5644,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5314,7 +5657,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -5354,7 +5697,10 @@ type ServiceStatus struct {
 	WaitingFor          string `protobuf:"bytes,7,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	WaitingUntilFleetMs int64  `protobuf:"varint,8,opt,name=waiting_until_fleet_ms,json=waitingUntilFleetMs,proto3" json:"waiting_until_fleet_ms,omitempty"`
 	FrozenBecause       string `protobuf:"bytes,9,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
-	QueuedCommits       uint32 `protobuf:"varint,10,opt,name=queued_commits,json=queuedCommits,proto3" json:"queued_commits,omitempty"`
+	// The ids of that freeze, and of the running rollout's pause.
+	Freeze        string `protobuf:"bytes,8200,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Pause         string `protobuf:"bytes,8201,opt,name=pause,proto3" json:"pause,omitempty"`
+	QueuedCommits uint32 `protobuf:"varint,10,opt,name=queued_commits,json=queuedCommits,proto3" json:"queued_commits,omitempty"`
 	// The build that the counts are about: the running rollout's, or else the stable one.
 	Build   string          `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
 	Counts  *Counts         `protobuf:"bytes,12,opt,name=counts,proto3" json:"counts,omitempty"`
@@ -5416,7 +5762,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5428,7 +5774,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5441,7 +5787,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -5510,6 +5856,20 @@ func (x *ServiceStatus) GetWaitingUntilFleetMs() int64 {
 func (x *ServiceStatus) GetFrozenBecause() string {
 	if x != nil {
 		return x.FrozenBecause
+	}
+	return ""
+}
+
+func (x *ServiceStatus) GetFreeze() string {
+	if x != nil {
+		return x.Freeze
+	}
+	return ""
+}
+
+func (x *ServiceStatus) GetPause() string {
+	if x != nil {
+		return x.Pause
 	}
 	return ""
 }
@@ -5762,7 +6122,7 @@ type ServiceHealth struct {
 
 func (x *ServiceHealth) Reset() {
 	*x = ServiceHealth{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5774,7 +6134,7 @@ func (x *ServiceHealth) String() string {
 func (*ServiceHealth) ProtoMessage() {}
 
 func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5787,7 +6147,7 @@ func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHealth.ProtoReflect.Descriptor instead.
 func (*ServiceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ServiceHealth) GetHosts() uint32 {
@@ -5867,7 +6227,7 @@ type KeptPrograms struct {
 
 func (x *KeptPrograms) Reset() {
 	*x = KeptPrograms{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5879,7 +6239,7 @@ func (x *KeptPrograms) String() string {
 func (*KeptPrograms) ProtoMessage() {}
 
 func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5892,7 +6252,7 @@ func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPrograms.ProtoReflect.Descriptor instead.
 func (*KeptPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *KeptPrograms) GetHosts() *SomeHosts {
@@ -5934,7 +6294,7 @@ type OldPrograms struct {
 
 func (x *OldPrograms) Reset() {
 	*x = OldPrograms{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5946,7 +6306,7 @@ func (x *OldPrograms) String() string {
 func (*OldPrograms) ProtoMessage() {}
 
 func (x *OldPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5959,7 +6319,7 @@ func (x *OldPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldPrograms.ProtoReflect.Descriptor instead.
 func (*OldPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *OldPrograms) GetKilled() *SomeHosts {
@@ -6008,7 +6368,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6020,7 +6380,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6033,7 +6393,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -6070,7 +6430,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6082,7 +6442,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6095,7 +6455,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *StageStatus) GetName() string {
@@ -6174,7 +6534,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6186,7 +6546,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6199,7 +6559,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -6278,7 +6638,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6290,7 +6650,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6303,7 +6663,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -6349,7 +6709,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6361,7 +6721,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6374,7 +6734,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -6421,7 +6781,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6433,7 +6793,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6446,7 +6806,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -6510,7 +6870,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6522,7 +6882,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6535,7 +6895,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -6576,7 +6936,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6588,7 +6948,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6601,7 +6961,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -6636,7 +6996,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6648,7 +7008,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6661,7 +7021,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Flow) GetBuild() string {
@@ -6726,7 +7086,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6738,7 +7098,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6751,7 +7111,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -6785,7 +7145,7 @@ type IntroduceRequest struct {
 
 func (x *IntroduceRequest) Reset() {
 	*x = IntroduceRequest{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6797,7 +7157,7 @@ func (x *IntroduceRequest) String() string {
 func (*IntroduceRequest) ProtoMessage() {}
 
 func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6810,7 +7170,7 @@ func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceRequest.ProtoReflect.Descriptor instead.
 func (*IntroduceRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *IntroduceRequest) GetCertificate() []byte {
@@ -6830,7 +7190,7 @@ type IntroduceResponse struct {
 
 func (x *IntroduceResponse) Reset() {
 	*x = IntroduceResponse{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6842,7 +7202,7 @@ func (x *IntroduceResponse) String() string {
 func (*IntroduceResponse) ProtoMessage() {}
 
 func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6855,7 +7215,7 @@ func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceResponse.ProtoReflect.Descriptor instead.
 func (*IntroduceResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *IntroduceResponse) GetOffRecord() []byte {
@@ -6875,7 +7235,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6887,7 +7247,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6900,7 +7260,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -6923,7 +7283,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6935,7 +7295,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6948,7 +7308,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -6980,7 +7340,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6992,7 +7352,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7005,7 +7365,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 type GetRosterRequest struct {
@@ -7016,7 +7376,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7028,7 +7388,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7041,7 +7401,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 type ObserveCommitsRequest struct {
@@ -7065,7 +7425,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7077,7 +7437,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7090,7 +7450,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -7167,7 +7527,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7179,7 +7539,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7192,7 +7552,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -7245,7 +7605,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7257,7 +7617,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7270,7 +7630,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Setback) GetCommit() string {
@@ -7325,7 +7685,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7337,7 +7697,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7350,7 +7710,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -7429,7 +7789,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7441,7 +7801,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7454,7 +7814,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{92}
+	return file_control_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Change) GetCommit() string {
@@ -7481,7 +7841,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7493,7 +7853,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7506,7 +7866,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{93}
+	return file_control_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -7546,7 +7906,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7558,7 +7918,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7571,7 +7931,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{94}
+	return file_control_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -7682,7 +8042,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7694,7 +8054,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7707,7 +8067,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{95}
+	return file_control_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -7786,7 +8146,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7798,7 +8158,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7811,7 +8171,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{96}
+	return file_control_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -7870,7 +8230,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7882,7 +8242,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7895,7 +8255,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{97}
+	return file_control_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -7947,7 +8307,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7959,7 +8319,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7972,7 +8332,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{98}
+	return file_control_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -8151,7 +8511,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06values\x18\x01 \x03(\v2..fleetwave.v1.FetchSecretsResponse.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd5\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xee\x01\n" +
 	"\fServiceOrder\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -8160,16 +8520,18 @@ const file_control_proto_rawDesc = "" +
 	"\x0ereplace_hotfix\x18\xc4\x04 \x01(\bR\rreplaceHotfix\x12\x1e\n" +
 	"\n" +
 	"ship_again\x18\xc5\x04 \x01(\bR\tshipAgain\x12\x11\n" +
-	"\x03all\x18\xc6\x04 \x01(\bR\x03all\"N\n" +
+	"\x03all\x18\xc6\x04 \x01(\bR\x03all\x12\x17\n" +
+	"\x06freeze\x18\x88@ \x01(\tR\x06freeze\"N\n" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\xfb\x06\n" +
+	"withBranch\"\x94\a\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
 	"\x0eactive_rollout\x18\x03 \x01(\tR\ractiveRollout\x12%\n" +
-	"\x0efrozen_because\x18\x04 \x01(\tR\rfrozenBecause\x12\x12\n" +
+	"\x0efrozen_because\x18\x04 \x01(\tR\rfrozenBecause\x12\x17\n" +
+	"\x06freeze\x18\x88@ \x01(\tR\x06freeze\x12\x12\n" +
 	"\x04head\x18\x05 \x01(\tR\x04head\x12\x1d\n" +
 	"\n" +
 	"host_count\x18\x06 \x01(\rR\thostCount\x12H\n" +
@@ -8188,11 +8550,12 @@ const file_control_proto_rawDesc = "" +
 	"awaitsKeep\x12/\n" +
 	"\x13rolled_back_commits\x18\xce\x04 \x03(\tR\x11rolledBackCommits\x12,\n" +
 	"\x11branch_unreadable\x18\x802 \x01(\bR\x10branchUnreadableB\x15\n" +
-	"\x13_branch_read_ms_ago\"p\n" +
+	"\x13_branch_read_ms_ago\"\x83\x01\n" +
 	"\vBarredBuild\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x123\n" +
-	"\x16only_with_its_settings\x18\x03 \x01(\bR\x13onlyWithItsSettings\"\x9e\x03\n" +
+	"\x16only_with_its_settings\x18\x03 \x01(\bR\x13onlyWithItsSettings\x12\x11\n" +
+	"\x03bar\x18\x88@ \x01(\tR\x03bar\"\x9e\x03\n" +
 	"\bGoalView\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -8260,7 +8623,26 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"I\n" +
 	"\x14ListRolloutsResponse\x121\n" +
-	"\brollouts\x18\x01 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\"\xd0\x01\n" +
+	"\brollouts\x18\x01 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\"\xb4\x02\n" +
+	"\x11FindTargetRequest\x12;\n" +
+	"\brollback\x18\x01 \x01(\v2\x1d.fleetwave.v1.RollbackRequestH\x00R\brollback\x122\n" +
+	"\x05steer\x18\x02 \x01(\v2\x1a.fleetwave.v1.SteerRequestH\x00R\x05steer\x128\n" +
+	"\aapprove\x18\x03 \x01(\v2\x1c.fleetwave.v1.ApproveRequestH\x00R\aapprove\x120\n" +
+	"\x04thaw\x18\x04 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\x04thaw\x129\n" +
+	"\blift_bar\x18\x05 \x01(\v2\x1c.fleetwave.v1.LiftBarRequestH\x00R\aliftBarB\a\n" +
+	"\x05order\"\x9a\x01\n" +
+	"\x12FindTargetResponse\x121\n" +
+	"\x06target\x18\x01 \x01(\v2\x19.fleetwave.v1.OrderTargetR\x06target\x12 \n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x19\n" +
+	"\bkey_used\x18\x03 \x01(\bR\akeyUsed\x12\x14\n" +
+	"\x05named\x18\x04 \x01(\bR\x05named\"\xa2\x01\n" +
+	"\vOrderTarget\x12\x18\n" +
+	"\arollout\x18\x01 \x01(\tR\arollout\x12\x12\n" +
+	"\x04wave\x18\x02 \x01(\rR\x04wave\x12\x14\n" +
+	"\x05pause\x18\x03 \x01(\tR\x05pause\x12%\n" +
+	"\x0esecret_version\x18\x04 \x01(\rR\rsecretVersion\x12\x16\n" +
+	"\x06freeze\x18\x05 \x01(\tR\x06freeze\x12\x10\n" +
+	"\x03bar\x18\x06 \x01(\tR\x03bar\"\xf8\x01\n" +
 	"\x0fRollbackRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -8270,7 +8652,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"stop_first\x18\x80\x05 \x01(\bR\tstopFirst\x12\x0f\n" +
 	"\x02to\x18\xc4\x04 \x01(\tR\x02to\x12\x17\n" +
-	"\x06secret\x18\xc5\x04 \x01(\tR\x06secret\"\xb2\x01\n" +
+	"\x06secret\x18\xc5\x04 \x01(\tR\x06secret\x12&\n" +
+	"\x0esecret_version\x18\x88@ \x01(\rR\rsecretVersion\"\xb2\x01\n" +
 	"\x0eApproveRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -8278,12 +8661,13 @@ const file_control_proto_rawDesc = "" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x16\n" +
 	"\x06commit\x18\x05 \x01(\tR\x06commit\x12\x18\n" +
 	"\arollout\x18\x06 \x01(\tR\arollout\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reason\"j\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\"}\n" +
 	"\x0eLiftBarRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xfb\x02\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x11\n" +
+	"\x03bar\x18\x88@ \x01(\tR\x03bar\"\x92\x03\n" +
 	"\fSteerRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x129\n" +
@@ -8292,7 +8676,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"by_service\x18\x05 \x01(\bR\tbyService\x12\x13\n" +
 	"\x04wave\x18\xa8\x05 \x01(\rR\x04wave\x12\x1c\n" +
-	"\tpaused_by\x18\xa9\x05 \x01(\tR\bpausedBy\x12-\n" +
+	"\tpaused_by\x18\xa9\x05 \x01(\tR\bpausedBy\x12\x15\n" +
+	"\x05pause\x18\x88@ \x01(\tR\x05pause\x12-\n" +
 	"\x12service_or_rollout\x18\x8c. \x01(\tR\x10serviceOrRollout\"k\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
@@ -8554,7 +8939,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x8f\x0e\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xbf\x0e\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -8567,7 +8952,9 @@ const file_control_proto_rawDesc = "" +
 	"\vwaiting_for\x18\a \x01(\tR\n" +
 	"waitingFor\x123\n" +
 	"\x16waiting_until_fleet_ms\x18\b \x01(\x03R\x13waitingUntilFleetMs\x12%\n" +
-	"\x0efrozen_because\x18\t \x01(\tR\rfrozenBecause\x12%\n" +
+	"\x0efrozen_because\x18\t \x01(\tR\rfrozenBecause\x12\x17\n" +
+	"\x06freeze\x18\x88@ \x01(\tR\x06freeze\x12\x15\n" +
+	"\x05pause\x18\x89@ \x01(\tR\x05pause\x12%\n" +
 	"\x0equeued_commits\x18\n" +
 	" \x01(\rR\rqueuedCommits\x12\x14\n" +
 	"\x05build\x18\v \x01(\tR\x05build\x12,\n" +
@@ -8899,7 +9286,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 111)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 114)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -8933,345 +9320,354 @@ var file_control_proto_goTypes = []any{
 	(*GetRolloutRequest)(nil),           // 29: fleetwave.v1.GetRolloutRequest
 	(*ListRolloutsRequest)(nil),         // 30: fleetwave.v1.ListRolloutsRequest
 	(*ListRolloutsResponse)(nil),        // 31: fleetwave.v1.ListRolloutsResponse
-	(*RollbackRequest)(nil),             // 32: fleetwave.v1.RollbackRequest
-	(*ApproveRequest)(nil),              // 33: fleetwave.v1.ApproveRequest
-	(*LiftBarRequest)(nil),              // 34: fleetwave.v1.LiftBarRequest
-	(*SteerRequest)(nil),                // 35: fleetwave.v1.SteerRequest
-	(*GetCommitRequest)(nil),            // 36: fleetwave.v1.GetCommitRequest
-	(*GetCommitResponse)(nil),           // 37: fleetwave.v1.GetCommitResponse
-	(*CommitInStage)(nil),               // 38: fleetwave.v1.CommitInStage
-	(*PublishRequest)(nil),              // 39: fleetwave.v1.PublishRequest
-	(*CommitOrder)(nil),                 // 40: fleetwave.v1.CommitOrder
-	(*RebuildRequest)(nil),              // 41: fleetwave.v1.RebuildRequest
-	(*ListCommitsRequest)(nil),          // 42: fleetwave.v1.ListCommitsRequest
-	(*CommitTimes)(nil),                 // 43: fleetwave.v1.CommitTimes
-	(*ListCommitsResponse)(nil),         // 44: fleetwave.v1.ListCommitsResponse
-	(*ListCanaryRunsRequest)(nil),       // 45: fleetwave.v1.ListCanaryRunsRequest
-	(*ListCanaryRunsResponse)(nil),      // 46: fleetwave.v1.ListCanaryRunsResponse
-	(*ListHostsRequest)(nil),            // 47: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 48: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 49: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 50: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 51: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 52: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 53: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 54: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 55: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 56: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 57: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 58: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 59: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 60: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 61: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 62: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 63: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 64: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 65: fleetwave.v1.BackupPart
-	(*KeepRequest)(nil),                 // 66: fleetwave.v1.KeepRequest
-	(*RestoreResponse)(nil),             // 67: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 68: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 69: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 70: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 71: fleetwave.v1.ServiceStatus
-	(*ServiceHealth)(nil),               // 72: fleetwave.v1.ServiceHealth
-	(*KeptPrograms)(nil),                // 73: fleetwave.v1.KeptPrograms
-	(*OldPrograms)(nil),                 // 74: fleetwave.v1.OldPrograms
-	(*SomeHosts)(nil),                   // 75: fleetwave.v1.SomeHosts
-	(*StageStatus)(nil),                 // 76: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 77: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 78: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 79: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 80: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 81: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 82: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 83: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 84: fleetwave.v1.EnrolRequest
-	(*IntroduceRequest)(nil),            // 85: fleetwave.v1.IntroduceRequest
-	(*IntroduceResponse)(nil),           // 86: fleetwave.v1.IntroduceResponse
-	(*RenewRequest)(nil),                // 87: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 88: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 89: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 90: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 91: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 92: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 93: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 94: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 95: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 96: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 97: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 98: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 99: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 100: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 101: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 102: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 103: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 104: fleetwave.v1.DescribeResponse.StoresBehindEntry
-	nil,                                 // 105: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 106: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 107: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 108: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 109: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 110: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 111: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 112: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 113: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 114: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 115: fleetwave.v1.Stamp
-	(*Release)(nil),                     // 116: fleetwave.v1.Release
-	(*Selector)(nil),                    // 117: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 118: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 119: fleetwave.v1.Signed
-	(*Node)(nil),                        // 120: fleetwave.v1.Node
-	(*Policy)(nil),                      // 121: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 122: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 123: fleetwave.v1.Commit
-	(*CanaryRun)(nil),                   // 124: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 125: fleetwave.v1.Role
-	(*Limits)(nil),                      // 126: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 127: fleetwave.v1.Incident
-	(*Tree)(nil),                        // 128: fleetwave.v1.Tree
-	(*Proposal)(nil),                    // 129: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 130: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 131: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 132: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 133: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 134: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 135: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 136: fleetwave.v1.ListProvidersResponse
+	(*FindTargetRequest)(nil),           // 32: fleetwave.v1.FindTargetRequest
+	(*FindTargetResponse)(nil),          // 33: fleetwave.v1.FindTargetResponse
+	(*OrderTarget)(nil),                 // 34: fleetwave.v1.OrderTarget
+	(*RollbackRequest)(nil),             // 35: fleetwave.v1.RollbackRequest
+	(*ApproveRequest)(nil),              // 36: fleetwave.v1.ApproveRequest
+	(*LiftBarRequest)(nil),              // 37: fleetwave.v1.LiftBarRequest
+	(*SteerRequest)(nil),                // 38: fleetwave.v1.SteerRequest
+	(*GetCommitRequest)(nil),            // 39: fleetwave.v1.GetCommitRequest
+	(*GetCommitResponse)(nil),           // 40: fleetwave.v1.GetCommitResponse
+	(*CommitInStage)(nil),               // 41: fleetwave.v1.CommitInStage
+	(*PublishRequest)(nil),              // 42: fleetwave.v1.PublishRequest
+	(*CommitOrder)(nil),                 // 43: fleetwave.v1.CommitOrder
+	(*RebuildRequest)(nil),              // 44: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 45: fleetwave.v1.ListCommitsRequest
+	(*CommitTimes)(nil),                 // 46: fleetwave.v1.CommitTimes
+	(*ListCommitsResponse)(nil),         // 47: fleetwave.v1.ListCommitsResponse
+	(*ListCanaryRunsRequest)(nil),       // 48: fleetwave.v1.ListCanaryRunsRequest
+	(*ListCanaryRunsResponse)(nil),      // 49: fleetwave.v1.ListCanaryRunsResponse
+	(*ListHostsRequest)(nil),            // 50: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 51: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 52: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 53: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 54: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 55: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 56: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 57: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 58: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 59: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 60: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 61: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 62: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 63: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 64: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 65: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 66: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 67: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 68: fleetwave.v1.BackupPart
+	(*KeepRequest)(nil),                 // 69: fleetwave.v1.KeepRequest
+	(*RestoreResponse)(nil),             // 70: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 71: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 72: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 73: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 74: fleetwave.v1.ServiceStatus
+	(*ServiceHealth)(nil),               // 75: fleetwave.v1.ServiceHealth
+	(*KeptPrograms)(nil),                // 76: fleetwave.v1.KeptPrograms
+	(*OldPrograms)(nil),                 // 77: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 78: fleetwave.v1.SomeHosts
+	(*StageStatus)(nil),                 // 79: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 80: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 81: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 82: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 83: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 84: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 85: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 86: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 87: fleetwave.v1.EnrolRequest
+	(*IntroduceRequest)(nil),            // 88: fleetwave.v1.IntroduceRequest
+	(*IntroduceResponse)(nil),           // 89: fleetwave.v1.IntroduceResponse
+	(*RenewRequest)(nil),                // 90: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 91: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 92: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 93: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 94: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 95: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 96: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 97: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 98: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 99: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 100: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 101: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 102: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 103: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 104: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 105: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 106: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 107: fleetwave.v1.DescribeResponse.StoresBehindEntry
+	nil,                                 // 108: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 109: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 110: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 111: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 112: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 113: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 114: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 115: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 116: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 117: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 118: fleetwave.v1.Stamp
+	(*Release)(nil),                     // 119: fleetwave.v1.Release
+	(*Selector)(nil),                    // 120: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 121: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 122: fleetwave.v1.Signed
+	(*Node)(nil),                        // 123: fleetwave.v1.Node
+	(*Policy)(nil),                      // 124: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 125: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 126: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 127: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 128: fleetwave.v1.Role
+	(*Limits)(nil),                      // 129: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 130: fleetwave.v1.Incident
+	(*Tree)(nil),                        // 131: fleetwave.v1.Tree
+	(*Proposal)(nil),                    // 132: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 133: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 134: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 135: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 136: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 137: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 138: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 139: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	114, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	117, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	21,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	21,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	115, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	118, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	10,  // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	102, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	114, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	105, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	117, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	20,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	21,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	76,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	79,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	19,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	95,  // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
-	116, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	117, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	116, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	116, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	116, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	118, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	98,  // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
+	119, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	120, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	119, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	119, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	119, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	121, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	18,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	119, // 19: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	120, // 20: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	121, // 21: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	122, // 22: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	0,   // 23: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	123, // 24: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	37,  // 25: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	123, // 26: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	38,  // 27: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	75,  // 28: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	75,  // 29: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	123, // 30: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	43,  // 31: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	124, // 32: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	117, // 33: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	49,  // 34: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	120, // 35: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	50,  // 36: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,   // 37: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	103, // 38: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	125, // 39: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	117, // 40: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	126, // 41: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	58,  // 42: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	115, // 43: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	120, // 44: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	104, // 45: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	105, // 46: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	106, // 47: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	107, // 48: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	108, // 49: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	109, // 50: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	2,   // 51: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	120, // 52: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	119, // 53: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	71,  // 54: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	115, // 55: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	122, // 56: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	80,  // 57: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	81,  // 58: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	83,  // 59: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	21,  // 60: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	79,  // 61: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	78,  // 62: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	123, // 63: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	123, // 64: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	127, // 65: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	76,  // 66: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	72,  // 67: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	75,  // 68: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	75,  // 69: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	75,  // 70: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	75,  // 71: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	123, // 72: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	75,  // 73: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	75,  // 74: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	75,  // 75: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	74,  // 76: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	73,  // 77: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	75,  // 78: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	75,  // 79: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	75,  // 80: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	75,  // 81: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	75,  // 82: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	77,  // 83: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	115, // 84: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	124, // 85: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	80,  // 86: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	83,  // 87: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	82,  // 88: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	80,  // 89: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	120, // 90: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	119, // 91: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	123, // 92: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	110, // 93: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	111, // 94: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	112, // 95: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	113, // 96: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	114, // 97: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	123, // 98: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	95,  // 99: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	95,  // 100: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	128, // 101: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	92,  // 102: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	114, // 103: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	95,  // 104: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	129, // 105: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	129, // 106: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	93,  // 107: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	93,  // 108: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 109: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	16,  // 110: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 111: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	22,  // 112: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	16,  // 113: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	16,  // 114: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	8,   // 115: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	11,  // 116: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	13,  // 117: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	24,  // 118: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	27,  // 119: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	28,  // 120: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	29,  // 121: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	30,  // 122: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	32,  // 123: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	34,  // 124: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	35,  // 125: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	33,  // 126: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	36,  // 127: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	42,  // 128: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	45,  // 129: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	41,  // 130: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	40,  // 131: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	40,  // 132: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	39,  // 133: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	47,  // 134: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	51,  // 135: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	53,  // 136: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	52,  // 137: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	130, // 138: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	131, // 139: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	55,  // 140: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	56,  // 141: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	6,   // 142: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	62,  // 143: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	64,  // 144: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	63,  // 145: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	63,  // 146: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	59,  // 147: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	61,  // 148: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	65,  // 149: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	66,  // 150: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	68,  // 151: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	69,  // 152: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	69,  // 153: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	84,  // 154: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	132, // 155: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	133, // 156: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	87,  // 157: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	90,  // 158: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	14,  // 159: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	89,  // 160: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	85,  // 161: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	91,  // 162: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	92,  // 163: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	99,  // 164: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	101, // 165: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	96,  // 166: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	98,  // 167: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 168: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 169: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	18,  // 170: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	23,  // 171: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 172: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 173: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	9,   // 174: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	12,  // 175: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 176: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	25,  // 177: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	134, // 178: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	122, // 179: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	122, // 180: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	31,  // 181: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	122, // 182: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 183: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	122, // 184: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	122, // 185: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	37,  // 186: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	44,  // 187: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	46,  // 188: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 189: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 190: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 191: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 192: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	48,  // 193: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	120, // 194: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	54,  // 195: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 196: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 197: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	135, // 198: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 199: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	57,  // 200: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	7,   // 201: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	3,   // 202: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	65,  // 203: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 204: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 205: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	60,  // 206: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 207: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	67,  // 208: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	18,  // 209: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 210: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	70,  // 211: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	70,  // 212: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	88,  // 213: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	136, // 214: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	88,  // 215: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	88,  // 216: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	119, // 217: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	15,  // 218: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 219: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	86,  // 220: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	3,   // 221: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	94,  // 222: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	100, // 223: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 224: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	97,  // 225: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 226: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	168, // [168:227] is the sub-list for method output_type
-	109, // [109:168] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	122, // 19: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	123, // 20: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	124, // 21: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	125, // 22: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	35,  // 23: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
+	38,  // 24: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
+	36,  // 25: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
+	16,  // 26: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
+	37,  // 27: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	34,  // 28: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
+	0,   // 29: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	126, // 30: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	40,  // 31: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	126, // 32: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	41,  // 33: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	78,  // 34: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	78,  // 35: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
+	126, // 36: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	46,  // 37: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	127, // 38: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	120, // 39: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	52,  // 40: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	123, // 41: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	53,  // 42: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 43: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	106, // 44: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	128, // 45: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	120, // 46: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	129, // 47: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	61,  // 48: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	118, // 49: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	123, // 50: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	107, // 51: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	108, // 52: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	109, // 53: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	110, // 54: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	111, // 55: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	112, // 56: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	2,   // 57: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	123, // 58: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	122, // 59: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	74,  // 60: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	118, // 61: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	125, // 62: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	83,  // 63: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	84,  // 64: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	86,  // 65: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	21,  // 66: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	82,  // 67: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	81,  // 68: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	126, // 69: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	126, // 70: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	130, // 71: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	79,  // 72: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	75,  // 73: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	78,  // 74: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	78,  // 75: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	78,  // 76: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	78,  // 77: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	126, // 78: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	78,  // 79: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	78,  // 80: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	78,  // 81: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	77,  // 82: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	76,  // 83: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	78,  // 84: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	78,  // 85: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	78,  // 86: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	78,  // 87: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	78,  // 88: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	80,  // 89: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	118, // 90: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	127, // 91: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	83,  // 92: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	86,  // 93: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	85,  // 94: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	83,  // 95: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	123, // 96: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	122, // 97: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	126, // 98: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	113, // 99: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	114, // 100: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	115, // 101: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	116, // 102: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	117, // 103: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	126, // 104: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	98,  // 105: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	98,  // 106: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	131, // 107: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	95,  // 108: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	117, // 109: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	98,  // 110: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	132, // 111: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	132, // 112: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	96,  // 113: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	96,  // 114: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 115: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	16,  // 116: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 117: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	22,  // 118: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	16,  // 119: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	16,  // 120: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	8,   // 121: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	11,  // 122: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	13,  // 123: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	24,  // 124: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	27,  // 125: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	28,  // 126: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	29,  // 127: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	30,  // 128: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	35,  // 129: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	37,  // 130: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	38,  // 131: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	36,  // 132: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	39,  // 133: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	45,  // 134: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	48,  // 135: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	44,  // 136: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	43,  // 137: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	43,  // 138: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	42,  // 139: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	50,  // 140: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	54,  // 141: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	56,  // 142: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	55,  // 143: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	133, // 144: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	134, // 145: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	58,  // 146: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	59,  // 147: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	6,   // 148: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	65,  // 149: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	67,  // 150: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	66,  // 151: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	66,  // 152: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	62,  // 153: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	64,  // 154: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	68,  // 155: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	69,  // 156: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	71,  // 157: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	72,  // 158: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	72,  // 159: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	87,  // 160: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	135, // 161: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	136, // 162: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	90,  // 163: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	93,  // 164: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	14,  // 165: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	92,  // 166: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	88,  // 167: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	94,  // 168: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	95,  // 169: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	102, // 170: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	104, // 171: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	99,  // 172: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	101, // 173: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 174: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 175: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	18,  // 176: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	23,  // 177: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 178: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 179: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	9,   // 180: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	12,  // 181: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 182: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	25,  // 183: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	137, // 184: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	125, // 185: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	125, // 186: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	31,  // 187: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	125, // 188: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 189: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	125, // 190: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	125, // 191: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	40,  // 192: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	47,  // 193: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	49,  // 194: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 195: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 196: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 197: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 198: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	51,  // 199: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	123, // 200: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	57,  // 201: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 202: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 203: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	138, // 204: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 205: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	60,  // 206: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	7,   // 207: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	3,   // 208: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	68,  // 209: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 210: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 211: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	63,  // 212: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 213: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	70,  // 214: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	18,  // 215: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 216: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	73,  // 217: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	73,  // 218: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	91,  // 219: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	139, // 220: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	91,  // 221: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	91,  // 222: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	122, // 223: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	15,  // 224: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 225: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	89,  // 226: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	3,   // 227: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	97,  // 228: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	103, // 229: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 230: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	100, // 231: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 232: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	174, // [174:233] is the sub-list for method output_type
+	115, // [115:174] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -9283,13 +9679,20 @@ func file_control_proto_init() {
 	file_fleet_proto_init()
 	file_control_proto_msgTypes[1].OneofWrappers = []any{}
 	file_control_proto_msgTypes[15].OneofWrappers = []any{}
+	file_control_proto_msgTypes[29].OneofWrappers = []any{
+		(*FindTargetRequest_Rollback)(nil),
+		(*FindTargetRequest_Steer)(nil),
+		(*FindTargetRequest_Approve)(nil),
+		(*FindTargetRequest_Thaw)(nil),
+		(*FindTargetRequest_LiftBar)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   111,
+			NumMessages:   114,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -2879,9 +2879,11 @@ type Policy struct {
 	MaxUnavailable        *Amount `protobuf:"bytes,160,opt,name=max_unavailable,json=maxUnavailable,proto3" json:"max_unavailable,omitempty"`
 	MaxUnavailablePerRack *Amount `protobuf:"bytes,161,opt,name=max_unavailable_per_rack,json=maxUnavailablePerRack,proto3" json:"max_unavailable_per_rack,omitempty"`
 	// Absent if silent hosts count however long they have been gone.
-	IgnoreSilent  *IgnoreSilent `protobuf:"bytes,162,opt,name=ignore_silent,json=ignoreSilent,proto3" json:"ignore_silent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IgnoreSilent *IgnoreSilent `protobuf:"bytes,162,opt,name=ignore_silent,json=ignoreSilent,proto3" json:"ignore_silent,omitempty"`
+	// Hosts stop a program that has been rolled back before they start its successor, as if every rollback had stop_first.
+	StopFirstOnRollback bool `protobuf:"varint,8200,opt,name=stop_first_on_rollback,json=stopFirstOnRollback,proto3" json:"stop_first_on_rollback,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -2989,6 +2991,13 @@ func (x *Policy) GetIgnoreSilent() *IgnoreSilent {
 		return x.IgnoreSilent
 	}
 	return nil
+}
+
+func (x *Policy) GetStopFirstOnRollback() bool {
+	if x != nil {
+		return x.StopFirstOnRollback
+	}
+	return false
 }
 
 // A number of hosts, given either as such or as a share of some whole.
@@ -3700,7 +3709,9 @@ type Build struct {
 	// Deprecated: Marked as deprecated in fleet.proto.
 	Disputed bool `protobuf:"varint,20,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// Deprecated: Marked as deprecated in fleet.proto.
-	Questioned    bool `protobuf:"varint,21,opt,name=questioned,proto3" json:"questioned,omitempty"`
+	Questioned bool `protobuf:"varint,21,opt,name=questioned,proto3" json:"questioned,omitempty"`
+	// An operator has registered it for no commit, as `ship` does. While that uploads the build, it registers it again every few seconds.
+	ForShip       bool `protobuf:"varint,8200,opt,name=for_ship,json=forShip,proto3" json:"for_ship,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3832,6 +3843,13 @@ func (x *Build) GetDisputed() bool {
 func (x *Build) GetQuestioned() bool {
 	if x != nil {
 		return x.Questioned
+	}
+	return false
+}
+
+func (x *Build) GetForShip() bool {
+	if x != nil {
+		return x.ForShip
 	}
 	return false
 }
@@ -7284,7 +7302,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.fleetwave.v1.ValuesR\x05value:\x028\x01\"\x1f\n" +
 	"\x06Values\x12\x15\n" +
-	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\xa9\x04\n" +
+	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\xdf\x04\n" +
 	"\x06Policy\x12#\n" +
 	"\rwaves_percent\x18\x01 \x03(\x01R\fwavesPercent\x12\x17\n" +
 	"\abake_ms\x18\x02 \x01(\x03R\x06bakeMs\x12\x1f\n" +
@@ -7297,7 +7315,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\bevery_ms\x18e \x01(\x03R\aeveryMs\x12>\n" +
 	"\x0fmax_unavailable\x18\xa0\x01 \x01(\v2\x14.fleetwave.v1.AmountR\x0emaxUnavailable\x12N\n" +
 	"\x18max_unavailable_per_rack\x18\xa1\x01 \x01(\v2\x14.fleetwave.v1.AmountR\x15maxUnavailablePerRack\x12@\n" +
-	"\rignore_silent\x18\xa2\x01 \x01(\v2\x1a.fleetwave.v1.IgnoreSilentR\fignoreSilent\"8\n" +
+	"\rignore_silent\x18\xa2\x01 \x01(\v2\x1a.fleetwave.v1.IgnoreSilentR\fignoreSilent\x124\n" +
+	"\x16stop_first_on_rollback\x18\x88@ \x01(\bR\x13stopFirstOnRollback\"8\n" +
 	"\x06Amount\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\x01R\apercent\"Q\n" +
@@ -7381,7 +7400,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04_maxB\f\n" +
 	"\n" +
 	"_max_ratioB\x10\n" +
-	"\x0e_looks_back_ms\"\xf3\x03\n" +
+	"\x0e_looks_back_ms\"\x8f\x04\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -7402,7 +7421,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\bdisputed\x18\x14 \x01(\bB\x02\x18\x01R\bdisputed\x12\"\n" +
 	"\n" +
 	"questioned\x18\x15 \x01(\bB\x02\x18\x01R\n" +
-	"questioned\"\xa8\x02\n" +
+	"questioned\x12\x1a\n" +
+	"\bfor_ship\x18\x88@ \x01(\bR\aforShip\"\xa8\x02\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +

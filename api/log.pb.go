@@ -4730,7 +4730,9 @@ type OrderReceipt struct {
 	// The CRC-32 of a freeze's reason, which the digest leaves out.
 	ReasonChecksum uint32 `protobuf:"varint,9106,opt,name=reason_checksum,json=reasonChecksum,proto3" json:"reason_checksum,omitempty"`
 	// When the order was given.
-	FleetMs       int64 `protobuf:"varint,6100,opt,name=fleet_ms,json=fleetMs,proto3" json:"fleet_ms,omitempty"`
+	FleetMs int64 `protobuf:"varint,6100,opt,name=fleet_ms,json=fleetMs,proto3" json:"fleet_ms,omitempty"`
+	// What the order named as its target.
+	Target        *OrderTarget `protobuf:"bytes,8200,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4875,6 +4877,13 @@ func (x *OrderReceipt) GetFleetMs() int64 {
 		return x.FleetMs
 	}
 	return 0
+}
+
+func (x *OrderReceipt) GetTarget() *OrderTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
 }
 
 // What the controllers know of nodes' keys, beyond the member list.
@@ -5948,7 +5957,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05stage\x18\v \x01(\rR\x05stage\x12 \n" +
 	"\tconvicted\x18d \x01(\tB\x02\x18\x01R\tconvicted\x12\x1f\n" +
 	"\tproved_by\x18e \x03(\tB\x02\x18\x01R\bprovedBy\x12\x1d\n" +
-	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\x8e\x04\n" +
+	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\xc2\x04\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -5965,7 +5974,8 @@ const file_log_proto_rawDesc = "" +
 	"\x04node\x18\x90G \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x122\n" +
 	"\x15token_expires_unix_ms\x18\x91G \x01(\x03R\x12tokenExpiresUnixMs\x12(\n" +
 	"\x0freason_checksum\x18\x92G \x01(\rR\x0ereasonChecksum\x12\x1a\n" +
-	"\bfleet_ms\x18\xd4/ \x01(\x03R\afleetMs\"\xa1\x01\n" +
+	"\bfleet_ms\x18\xd4/ \x01(\x03R\afleetMs\x122\n" +
+	"\x06target\x18\x88@ \x01(\v2\x19.fleetwave.v1.OrderTargetR\x06target\"\xa1\x01\n" +
 	"\n" +
 	"KeyRecords\x12\x1f\n" +
 	"\vlast_serial\x18\x01 \x01(\x04R\n" +
@@ -6103,7 +6113,8 @@ var file_log_proto_goTypes = []any{
 	(*Proposal)(nil),                // 91: fleetwave.v1.Proposal
 	(*Source)(nil),                  // 92: fleetwave.v1.Source
 	(*ApplyServiceResponse)(nil),    // 93: fleetwave.v1.ApplyServiceResponse
-	(CanaryRun_Result)(0),           // 94: fleetwave.v1.CanaryRun.Result
+	(*OrderTarget)(nil),             // 94: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 95: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
 	48,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -6247,15 +6258,16 @@ var file_log_proto_depIdxs = []int32{
 	48,  // 138: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
 	93,  // 139: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
 	50,  // 140: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	88,  // 141: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	94,  // 142: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	89,  // 143: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	85,  // 144: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	145, // [145:145] is the sub-list for method output_type
-	145, // [145:145] is the sub-list for method input_type
-	145, // [145:145] is the sub-list for extension type_name
-	145, // [145:145] is the sub-list for extension extendee
-	0,   // [0:145] is the sub-list for field type_name
+	94,  // 141: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	88,  // 142: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	95,  // 143: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	89,  // 144: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	85,  // 145: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	146, // [146:146] is the sub-list for method output_type
+	146, // [146:146] is the sub-list for method input_type
+	146, // [146:146] is the sub-list for extension type_name
+	146, // [146:146] is the sub-list for extension extendee
+	0,   // [0:146] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

@@ -188,7 +188,7 @@ type ControlClient interface {
 	StartRollout(context.Context, *api.StartRolloutRequest) (*api.Rollout, error)
 	GetRollout(context.Context, *api.GetRolloutRequest) (*api.Rollout, error)
 	ListRollouts(context.Context, *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error)
-	// Ends the running rollout or, if there is none, withdraws the last success. Its build is barred if it brought one. If the
+	// Ends a running rollout, or withdraws a success. Its build is barred if it brought one. If the
 	// running rollout only repeats the last success, it does both, and answers with the success.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error)
 	// Lifts the bar on a build that an admin says was not at fault. The build runs again only through a new rollout.
@@ -961,7 +961,7 @@ type ControlHandler interface {
 	StartRollout(context.Context, *api.StartRolloutRequest) (*api.Rollout, error)
 	GetRollout(context.Context, *api.GetRolloutRequest) (*api.Rollout, error)
 	ListRollouts(context.Context, *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error)
-	// Ends the running rollout or, if there is none, withdraws the last success. Its build is barred if it brought one. If the
+	// Ends a running rollout, or withdraws a success. Its build is barred if it brought one. If the
 	// running rollout only repeats the last success, it does both, and answers with the success.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error)
 	// Lifts the bar on a build that an admin says was not at fault. The build runs again only through a new rollout.
