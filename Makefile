@@ -93,11 +93,11 @@ $(GITEA)/gitea:
 SEED ?= 1
 CHECK = bin/fleetwave --seed $(SEED) $(if $(PREVIOUS),--previous $(PREVIOUS))
 check: build
-	check/fleet/run.py $(CHECK); fleet=$$?; check/trains/run.py $(CHECK) && exit $$fleet
+	test/check/fleet/run.py $(CHECK); fleet=$$?; test/check/trains/run.py $(CHECK) && exit $$fleet
 
 # Needs root. Runs the reproductions of the open bugs, which are expected to fail.
 known-bugs:
-	knownbugs/run
+	test/knownbugs/run
 
 # Needs root. Each planted bug is built apart from bin/, and must be caught.
 planted: build
@@ -105,7 +105,7 @@ planted: build
 
 # Needs root. Plays every fault scenario and then every planted bug, even if a scenario fails.
 faults: build
-	scripts/faults.sh $(SCENARIOS); scenarios=$$?; $(MAKE) planted && exit $$scenarios
+	test/scripts/faults.sh $(SCENARIOS); scenarios=$$?; $(MAKE) planted && exit $$scenarios
 
 lint:
 	@test -z "$$(gofmt -l .)" || { echo "run gofmt -w on:"; gofmt -l .; exit 1; }

@@ -48,7 +48,7 @@ func captures(pattern, text string) (found []string) {
 	return found
 }
 
-var sourceFolders = []string{"api", "cmd", "deploy", "docs", "examples", "internal", "model", "scenarios", "scripts"}
+var sourceFolders = []string{"api", "cmd", "deploy", "docs", "examples", "internal", "scenarios", "test"}
 
 func sourcePaths(t *testing.T) (names []string) {
 	for _, folder := range sourceFolders {
@@ -64,8 +64,8 @@ func sourcePaths(t *testing.T) (names []string) {
 }
 
 func TestLinksInDocumentsLeadSomewhere(t *testing.T) {
-	markdown := glob(t, "CHANGELOG.md", "check/README.md", "journal/*.md", "journal/bugs/*.md", "knownbugs/README.md")
-	bugs, _ := fs.Glob(repository, "knownbugs/*/README.md")
+	markdown := glob(t, "CHANGELOG.md", "test/check/README.md", "journal/*.md", "journal/bugs/*.md", "test/knownbugs/README.md")
+	bugs, _ := fs.Glob(repository, "test/knownbugs/*/README.md")
 	markdown = append(markdown, bugs...)
 	punctuation := regexp.MustCompile(`[^a-z0-9 _-]`)
 	for _, document := range append(documents(t), markdown...) {
@@ -150,11 +150,11 @@ func TestGuaranteesCiteOnlyScenariosThatExist(t *testing.T) {
 
 func TestEachKnownBugHasADescriptionAndAReproduction(t *testing.T) {
 	description := regexp.MustCompile(`(?s)^# .+\n\n.{40,}\nReproduces: (always|usually)\n`)
-	reproduction := regexp.MustCompile(`^knownbugs/[^/]+/([^/]+\.(sh|py)|testdata/.+_test\.go)$`) // what knownbugs/run plays
-	files := map[string][]string{}                                                                // by the bug's folder
-	err := fs.WalkDir(repository, "knownbugs", func(name string, entry fs.DirEntry, err error) error {
-		if parts := strings.Split(name, "/"); err == nil && !entry.IsDir() && len(parts) > 2 && parts[1] != "finds" {
-			folder := path.Join(parts[:2]...)
+	reproduction := regexp.MustCompile(`^test/knownbugs/[^/]+/([^/]+\.(sh|py)|testdata/.+_test\.go)$`) // what test/knownbugs/run plays
+	files := map[string][]string{}                                                                     // by the bug's folder
+	err := fs.WalkDir(repository, "test/knownbugs", func(name string, entry fs.DirEntry, err error) error {
+		if parts := strings.Split(name, "/"); err == nil && !entry.IsDir() && len(parts) > 3 && parts[2] != "finds" {
+			folder := path.Join(parts[:3]...)
 			files[folder] = append(files[folder], name)
 		}
 		return err
@@ -173,8 +173,8 @@ func TestEachKnownBugHasADescriptionAndAReproduction(t *testing.T) {
 }
 
 func TestTheReadmeNamesEveryOpenBug(t *testing.T) {
-	open := strings.Fields(readFile(t, "knownbugs/finds/open.txt"))
-	folders, _ := fs.Glob(repository, "knownbugs/*/README.md")
+	open := strings.Fields(readFile(t, "test/knownbugs/finds/open.txt"))
+	folders, _ := fs.Glob(repository, "test/knownbugs/*/README.md")
 	for _, page := range folders {
 		open = append(open, path.Base(path.Dir(page)))
 	}

@@ -246,7 +246,7 @@ No checker's limit has been changed, so `chaos` can still fail in each of these 
 
 | Case | Is a promise broken? |
 |---|---|
-| Late verdicts (11204, 11205) | No. No statement of [the promises](../check/PROMISED.md) sets a time for a verdict. D51 asks for the rollback, D1 for an ending by the deadline, and P5's ten minutes begin at the rollback. The 15 s are the lab's own limit, and the changelog records the delay as a cost. The ending of 11204 is F4. |
+| Late verdicts (11204, 11205) | No. No statement of [the promises](../test/check/PROMISED.md) sets a time for a verdict. D51 asks for the rollback, D1 for an ending by the deadline, and P5's ten minutes begin at the rollback. The 15 s are the lab's own limit, and the changelog records the delay as a cost. The ending of 11204 is F4. |
 | Commits behind a build that never gets ready (9302, 10605, 11219) | Not with the default `start_timeout`, but with a long one: [X122](bugs/X122-a-commit-waits-behind-a-build-that-never-gets-ready.md), which is open. Measuring it showed that with the default such a build had no verdict at all: [X123](bugs/X123-no-verdict-on-a-build-that-never-gets-ready.md), which is fixed. |
 | The late ending of 11217 | Yes, D1: [X121](bugs/X121-slow-commits-miss-a-short-deadline.md), which is open. |
 | No leader on starved cores | Yes, B9: [X120](bugs/X120-no-leader-when-controllers-answer-late.md), which is open. |

@@ -242,7 +242,7 @@ The rest of this entry lists every change.
 - An image's `STOPSIGNAL` may be a number or a real-time signal. [X-stopsignal]
 - A crash on a busy host, or one with a slow disk, is reported with the program's last words. [X-lastwords]
 - An upload of HTTP/1 that a program refuses by hanging up at once is not counted as its failure. [X-oversized]
-- Purging the package deletes only the files that Fleetwave makes, so it keeps programs' home folders, `run.data` in all but [one rare case](../knownbugs), and your own files in `/etc/fleetwave`, keys included. On a machine that was a host, a store or a builder under 0.1.0 it also keeps builds' files and a builder's checkouts, and says so. [X-purge, X10]
+- Purging the package deletes only the files that Fleetwave makes, so it keeps programs' home folders, `run.data` in all but [one rare case](../test/knownbugs), and your own files in `/etc/fleetwave`, keys included. On a machine that was a host, a store or a builder under 0.1.0 it also keeps builds' files and a builder's checkouts, and says so. [X-purge, X10]
 - A host refuses an absolute `run.data` where a running role deletes what it does not need, such as in the agent's `agents` or a builder's `services`. [X10]
 
 ## Builders and the command line
@@ -295,7 +295,7 @@ The rest of this entry lists every change.
 - `where` says who published a commit's build. [S5]
 - A login in the address of a comparison's Prometheus is hidden from viewers, relays and webhooks. Version 0.1.0 showed it to them, so change it. [S4]
 - An access file with an empty `users`, `groups`, `claims` or `services` is refused. It used to give the role to more people, or for every service, so check what `fleetwave access` shows. Anchors are refused there too, as is a service file's `hosts:` with nothing under it. [O8]
-- A deployer of one service can no longer read another service's build by knowing its id. A [gap](../knownbugs) is left. If a limited role uses the command of 0.1.0, and another team registers the same bytes during its upload, it has to ship them again with a current one. [S2]
+- A deployer of one service can no longer read another service's build by knowing its id. A [gap](../test/knownbugs) is left. If a limited role uses the command of 0.1.0, and another team registers the same bytes during its upload, it has to ship them again with a current one. [S2]
 - A deployer of one service can no longer take all of a store's places for uploads or downloads. [S14]
 - One stolen host can no longer stop the store of its region from fetching builds. [A9]
 - A commit is taken for Fleetwave's proposed revert only if that very commit has nothing but the revert. [S13]

@@ -1,7 +1,7 @@
 # Bugs that have no full fix
 
 For each of these, two histories look the same to the node that must act, and the promises demand opposite acts. Each pair was read again against
-the code, with the question: what else could that node know? They stay in [knownbugs](../knownbugs).
+the code, with the question: what else could that node know? They stay in [knownbugs](../test/knownbugs).
 
 ## A bare majority of controllers
 
@@ -32,7 +32,7 @@ Dropping the stores as witnesses would remove F4, F9 and N1 together. But no bar
 | [W13](bugs/W13-no-restart-while-the-agent-hangs.md) | While the agent is silent, the build was rolled back. | It was not. | Do not start. | A supervisor could ask for permits itself, and would then be a second agent that can hang. |
 | [H16](bugs/H16-reboot-with-build-memory.md) | The host will be slow after its reboot. | It will not. | Verify first. | For every build there is a speed at which 30 s are too few. |
 
-Most of these also have a script in [knownbugs/finds](../knownbugs/finds).
+Most of these also have a script in [knownbugs/finds](../test/knownbugs/finds).
 
 | Bug | One history | The other | Safe side | Could it know more? |
 |---|---|---|---|---|

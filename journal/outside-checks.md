@@ -255,7 +255,7 @@ All the further scenarios then ran with the seed 11103, and with a static build 
 All three were among the README's known issues, and nothing new showed. The judges caught all of their doctored records, and the conflict is the usual one in `withdrawn-cut-off`. No scenario was played again.
 The reproductions of the bugs of version 0.1.0 were not run.
 
-The documents of that commit were also read against [the promises](../check/PROMISED.md). The eleven promises in GUARANTEES.md are word for word those of version 0.1.0. By reading only:
+The documents of that commit were also read against [the promises](../test/check/PROMISED.md). The eleven promises in GUARANTEES.md are word for word those of version 0.1.0. By reading only:
 
 - LIMITS.md says that the README has the full list of open bugs. But two of its own known failures have no row there: a sound commit that is reverted because it
   uncovers a second fault (D38, W34), and one outage that fails a comparison in a last wave (D38). Nor has the outage that bars a sound agent in an upgrade from 0.1.0 (W37).

@@ -1,7 +1,7 @@
 # A second reading of the tests that were replaced after 0.2.0
 
 A test that is rewritten together with its code can come to assert whatever the code does. So a model that had written none of the changes read
-the removed lines of the tests and checkers from 6f79f99f to 31fb9b8a, against [the changed promises](../check/PROMISES.md#what-has-changed-since-020).
+the removed lines of the tests and checkers from 6f79f99f to 31fb9b8a, against [the changed promises](../test/check/PROMISES.md#what-has-changed-since-020).
 For the rewrite of blame it read the lab's checkers and scripts, but of the deleted unit tests only the names.
 
 ## Made stricter
@@ -37,7 +37,7 @@ For the rewrite of blame it read the lab's checkers and scripts, but of the dele
 
 - No test now wants a round to be thrown out because its control started after the suspect had failed. That rule is gone on purpose: see [holding commits](holding-commits.md).
 - `explore` never orders `rollback --stop-first`. The transcripts and `no-stop-on-a-guess` do.
-- Most of the [newer promises](../check/PROMISED.md#promised-since-020) have no judge from outside.
+- Most of the [newer promises](../test/check/PROMISED.md#promised-since-020) have no judge from outside.
 
 ## What the new scenarios found
 

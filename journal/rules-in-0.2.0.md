@@ -315,11 +315,11 @@ If the stable build has passed on data, and now has none, that counts as an outa
 as after [such a verdict from the traffic](#rollouttraffic). They bar it only in a later rollout, after a *pause* in which the stable build has run alone, and has kept the limits.
 The pause is five minutes, or a bake, or the longest range of up to 15 minutes in a query, whichever is longest.
 
-A bad build leaves its mark on the hosts' figures. So a rollout that follows such a stall, a verdict, an abort or any rollback of a last wave without that pause is compared with the time before it. So is the next after a deadline that only a bare majority of controllers has seen, however much later ([X185](../knownbugs)).
+A bad build leaves its mark on the hosts' figures. So a rollout that follows such a stall, a verdict, an abort or any rollback of a last wave without that pause is compared with the time before it. So is the next after a deadline that only a bare majority of controllers has seen, however much later ([X185](../test/knownbugs)).
 If a query has a fixed range and no `$build`, that rollout's early waves bar nothing either.
 If it stalls in the same way, the stage takes no commit until the pause is over, and then the newest. It pauses too after a rollout has run out of time in its last bake.
 `ship` and the first try of new settings do not wait, but begin the pause again if they end like that.
-A comparison that looks back further than the pause can still see the mark ([X74](../knownbugs)). A query that selects by `$build` avoids that.
+A comparison that looks back further than the pause can still see the mark ([X74](../test/knownbugs)). A query that selects by `$build` avoids that.
 
 A canary run is compared with the counted hosts. Two bad results fail it, and missing data does not hold it up. In a trial the suspect
 is compared with its parent, which runs beside it. The parent is compared with itself, so it can fail only a limit such as `max`.
@@ -426,7 +426,7 @@ candidate once. The narrow reading would break P5, by leaving a bad build servin
 
 **A host may start a candidate once more after it has gone back,** for a [second look](rules-in-0.2.0.md#when-a-build-is-barred). That is on a permit,
 and before any rollback. A candidate that has had the traffic and lost it does not get it again while its rollout runs.
-A look that ends with a lost supervisor is repeated, which breaks this promise ([X171](../knownbugs)).
+A look that ends with a lost supervisor is repeated, which breaks this promise ([X171](../test/knownbugs)).
 
 **A host whose build does not arrive starts the fallback.** If it has had nothing healthy for 18 s since its agent started or it last
 served, and still lacks its assigned build, it runs the goal's fallback, on a permit, until the build has arrived. The goal names up to three older good
@@ -442,7 +442,7 @@ which has the goal name that one too, unless it has been withdrawn or barred sin
 ## A program that keeps its successor from starting
 
 - **A program that keeps its successor from starting** is stopped first too. **That breaks this promise,** whose one exception is `stop-first`, even if the successor then starts
-  ([H14 and X3](../knownbugs)). To keep it would break P5 or P8. This happens only after a start beside it has
+  ([H14 and X3](../test/knownbugs)). To keep it would break P5 or P8. This happens only after a start beside it has
   failed, and only if it is unhealthy or has been rolled back. A candidate's failure never counts against a healthy one. An unhealthy one goes at once or, if its release is a good one, after 20 s. It gets
   5 minutes if the new programs run and only fail their checks, as in an outage. A healthy one that has been rolled back goes after between a half and
   five sixths of `rollback_deadline`, at a time that differs from host to host, but not during an incident. New clients wait meanwhile, and if the successor
@@ -450,7 +450,7 @@ which has the goal name that one too, unless it has been withdrawn or barred sin
   One host is enough if only one other is healthy. The service's last healthy program is stopped only if it is seen to hold an exclusive lock on a file, the name of an
   abstract Unix socket or most of the host's threads. Otherwise it stays, and `status` says so: kill it if it is in the way. A program whose rollout may have succeeded while its host was out of touch does not count as rolled back.
   A canary's program does once its run has ended, unless it has the build and the settings of a good release.
-- **With `front: inherit`, a release that narrows or widens `listen`** can leave some clients without an answer. That breaks this promise ([X144 and X111](../knownbugs)).
+- **With `front: inherit`, a release that narrows or widens `listen`** can leave some clients without an answer. That breaks this promise ([X144 and X111](../test/knownbugs)).
 - **Assumes** that requests finish within half of `drain`. Behind the `tcp`, `kernel` and `inherit` fronts, the program must finish
   its own connections when it is signalled ([SERVICE-FILE.md](../docs/SERVICE-FILE.md)).
 - **The serving program outlives its supervisor.** The agent keeps the sockets, and starts another supervisor at once, which adopts the program
@@ -467,7 +467,7 @@ which has the goal name that one too, unless it has been withdrawn or barred sin
 `fleetwave upgrade` is a rollout, so the promises above hold for it, with the agent as the program. Other services' programs keep their process ids, and
 none of their requests fails. A host goes back to the agent before, by itself, if the new one exits, makes no progress for 15 s, fails to run a test program that the agent before can run, or gets no permit within 30 s
 of its start. It does not try that agent again in that rollout. An outage in which the agent before gets no permit either only puts the trial off, and one that begins after that first permit does not send it back.
-An agent of version 0.1.0 cannot show an outage, so after it a trial is put off only once. A second outage can then bar a sound agent, which is a bug ([X70](../knownbugs)).
+An agent of version 0.1.0 cannot show an outage, so after it a trial is put off only once. A second outage can then bar a sound agent, which is a bug ([X70](../test/knownbugs)).
 
 - **P2.** The launcher hashes a binary before each start, and passes over one that is damaged.
 - **P3.** There are never two agents. While one replaces another, or hangs, the host takes no orders and restarts no program that crashes.
@@ -542,7 +542,7 @@ never makes that log the old fleet's: it leaves their marks and their member lis
 
 An election needs six synced writes. While elections keep failing, each is given twice as long as the last, up to 4.8 s, and then as long as a vote has taken. So disks that take
 a second for each write still get a leader, after about half a minute. At 2 to 4 s it takes minutes,
-and a disk that takes over 5 s counts as failed ([X20](../knownbugs)). Controllers that take over 1.2 s to answer each other at all, as on starved cores, elect no leader (X120).
+and a disk that takes over 5 s counts as failed ([X20](../test/knownbugs)). Controllers that take over 1.2 s to answer each other at all, as on starved cores, elect no leader (X120).
 
 ## When a leader makes way
 
@@ -552,7 +552,7 @@ time that a controller does this again, it first waits twice as long, up to 5 mi
 
 ## Known failures
 
-These are bugs, and not exceptions to the promises. The README has [the full list of open bugs](../knownbugs).
+These are bugs, and not exceptions to the promises. The README has [the full list of open bugs](../test/knownbugs).
 
 ### A sound build or commit can be blamed
 

@@ -69,4 +69,4 @@ The limits have 30 s for fetches and starts, which do not scale. Builds are too 
 
 ## What is left
 
-[knownbugs/M3](../knownbugs/M3) has the rest. On real processes, probes have had one small run, of five commits, which held a late fault before any counted host ran it. Rebooting hosts have only been simulated.
+[knownbugs/M3](../test/knownbugs/M3) has the rest. On real processes, probes have had one small run, of five commits, which held a late fault before any counted host ran it. Rebooting hosts have only been simulated.

@@ -1,6 +1,6 @@
 # What a thief or a neighbour can still do
 
-These rows of the lists of known bugs were each read against the code. No fix was built for any of them. Each has a folder in [knownbugs](../knownbugs).
+These rows of the lists of known bugs were each read against the code. No fix was built for any of them. Each has a folder in [knownbugs](../test/knownbugs).
 
 | Bug | One history | The other | Safe side | What a fix would take |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # H18, F7. Hosts that were short of process ids got a sound build barred
 
-Partly fixed. A build that leaks threads on a crowded host is excused, against D39 of [the promises](../../check/PROMISED.md): `knownbugs/run H18`.
+Partly fixed. A build that leaks threads on a crowded host is excused, against D39 of [the promises](../../test/check/PROMISED.md): `knownbugs/run H18`.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # H6. An agent that could not start programs passed its bake, and its rollback did not mend the hosts
 
-Closed since: [supervisors follow their agents](../supervisors-follow-agents.md). At the time it was partly fixed. A withdrawn agent's supervisor stays while a client keeps a connection through its proxy and nothing fails under it, against B16 and D19 of [the promises](../../check/PROMISED.md): `knownbugs/run H6`.
+Closed since: [supervisors follow their agents](../supervisors-follow-agents.md). At the time it was partly fixed. A withdrawn agent's supervisor stays while a client keeps a connection through its proxy and nothing fails under it, against B16 and D19 of [the promises](../../test/check/PROMISED.md): `knownbugs/run H6`.
 That the rehearsal misses some faults breaks no promise by itself, since a rollout is promised to find only the faults that its checks show.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # S12. Anybody with `view` could run a controller or a host out of memory
 
-Narrowed since: a token for a relay or a store has a name. The rest is [K34](../../knownbugs/K34). At the time it was partly fixed: the links of the 32 relays or stores that one token can enrol have no bound in common.
+Narrowed since: a token for a relay or a store has a name. The rest is [K34](../../test/knownbugs/K34). At the time it was partly fixed: the links of the 32 relays or stores that one token can enrol have no bound in common.
 
 ## How it showed
 

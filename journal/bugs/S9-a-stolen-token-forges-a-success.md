@@ -1,6 +1,6 @@
 # S9. A stolen token for hosts forged a success, and got the secrets of another region
 
-Closed since: every token for hosts counts them. What a large one allows is [M27](../../knownbugs/M27). At the time it was partly fixed: until the fleet's first success, a token that was made without `--hosts` still enrols any number of hosts.
+Closed since: every token for hosts counts them. What a large one allows is [M27](../../test/knownbugs/M27). At the time it was partly fixed: until the fleet's first success, a token that was made without `--hosts` still enrols any number of hosts.
 
 ## How it showed
 

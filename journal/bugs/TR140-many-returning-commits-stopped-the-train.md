@@ -18,7 +18,7 @@ Such a round now waits behind the line's trees, and a commit keeps two more resu
 
 ## What is left
 
-The commits are still found one after another. With one builder and builds of a second, the test takes under four minutes with nine held commits, and under 14 with twenty. Slower builds can so miss the 30 minutes, as in [M3](../../knownbugs/M3).
+The commits are still found one after another. With one builder and builds of a second, the test takes under four minutes with nine held commits, and under 14 with twenty. Slower builds can so miss the 30 minutes, as in [M3](../../test/knownbugs/M3).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # W19. A frozen launcher could run a withdrawn agent for an instant
 
-It broke B15 and D15 of [the promises](../../check/PROMISED.md).
+It broke B15 and D15 of [the promises](../../test/check/PROMISED.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # W8. A large build could start on a reading that was five minutes old
 
-Fixed. It broke B12 and D6 of [the promises](../../check/PROMISED.md).
+Fixed. It broke B12 and D6 of [the promises](../../test/check/PROMISED.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # X120. Controllers that answer late have no leader
 
-Fixed up to a round trip of 10 s, the longest with which any node connects: see the last section. It broke B9 of [the promises](../../check/PROMISED.md), since such controllers are up and reach each other.
+Fixed up to a round trip of 10 s, the longest with which any node connects: see the last section. It broke B9 of [the promises](../../test/check/PROMISED.md), since such controllers are up and reach each other.
 
 ## How it showed
 

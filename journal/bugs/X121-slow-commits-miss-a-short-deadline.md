@@ -1,6 +1,6 @@
 # X121. Slow commits make an ending miss a short deadline
 
-Open. It breaks D1 of [the promises](../../check/PROMISED.md). The ending is late, and not wrong.
+Open. It breaks D1 of [the promises](../../test/check/PROMISED.md). The ending is late, and not wrong.
 
 ## How it showed
 

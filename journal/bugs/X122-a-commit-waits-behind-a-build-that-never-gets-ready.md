@@ -1,6 +1,6 @@
 # X122. A sound commit waits behind a build that never gets ready
 
-It broke B1 and D34 of [the promises](../../check/PROMISED.md).
+It broke B1 and D34 of [the promises](../../test/check/PROMISED.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # X123. With the default `start_timeout`, a build that never got ready was never barred
 
-It broke D39 of [the promises](../../check/PROMISED.md). Most of it came with the fix of [T3](T3-one-failure-on-two-hosts.md).
+It broke D39 of [the promises](../../test/check/PROMISED.md). Most of it came with the fix of [T3](T3-one-failure-on-two-hosts.md).
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Fixed. It was what the fix of [X150](X150-an-outage-that-no-count-shows.md) has 
 
 ## How it showed
 
-In the rig, four hosts had lately counted 20 failures of the stable build. An outage ended a sound build twice on each, which is a verdict ([X5](../../knownbugs)), and then the stable build did not start.
+In the rig, four hosts had lately counted 20 failures of the stable build. An outage ended a sound build twice on each, which is a verdict ([X5](../../test/knownbugs)), and then the stable build did not start.
 Five minutes later nothing ran, there was no incident, and the commit was still named as the likely culprit. With a count that rose from 5 to 8 there was an incident, and the name was taken back.
 That breaks D38, and the word of the guarantees that a name is taken back if the stable build fails within a minute.
 

@@ -1,6 +1,6 @@
 # X20. Controllers with very slow disks elect no leader
 
-Partly fixed. What is left breaks B9 of [the promises](../../check/PROMISED.md).
+Partly fixed. What is left breaks B9 of [the promises](../../test/check/PROMISED.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # X21. A published build counts as lost while its buckets are out of reach
 
-Fixed. It broke D45 of [the promises](../../check/PROMISED.md).
+Fixed. It broke D45 of [the promises](../../test/check/PROMISED.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # X45. A repeat by the command of version 0.1.0 is refused as another order
 
-Open. It breaks D31 of [the promises](../../check/PROMISED.md), and is a price of [O2](O2-F1-one-key-two-orders.md)'s fix.
+Open. It breaks D31 of [the promises](../../test/check/PROMISED.md), and is a price of [O2](O2-F1-one-key-two-orders.md)'s fix.
 
 ## How it showed
 

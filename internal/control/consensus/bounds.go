@@ -17,7 +17,7 @@ import (
 // stay up can too, but only two together, since one may be stolen.
 //
 // An answer may have taken any time. So the upper bound rises from when it was asked for, and the lower one from when it came.
-// model/deadline.pml checks these rules.
+// test/model/deadline.pml checks these rules.
 
 const (
 	askForBoundsEvery = time.Second

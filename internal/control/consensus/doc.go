@@ -32,7 +32,7 @@
 //   - No durable entry is lost, provided that at most one controller at a time lacks data that it once had and, if
 //     witnesses are needed, the store with the latest mark reports it truthfully.
 //
-// model/guard.pml checks these rules.
+// test/model/guard.pml checks these rules.
 //
 // node.go is a controller's life cycle, and term.go a leader's interface. boot.go decides whether a controller may
 // start, and guard.go gathers the evidence. durability.go has the witnesses mark the log.

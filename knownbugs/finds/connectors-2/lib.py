@@ -1,1 +1,0 @@
-../connectors/lib.py

@@ -1,1 +1,0 @@
-../settings/lib.py

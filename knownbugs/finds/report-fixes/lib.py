@@ -1,1 +1,0 @@
-../operations-2/lib.py
