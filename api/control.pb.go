@@ -533,8 +533,10 @@ type SetSecretRequest struct {
 	Service string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	Name    string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Value   []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
-	// As in ApplyServiceRequest.
-	RollOut       bool `protobuf:"varint,5,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
+	// It must be set if hosts have a version of the secret, since a new one cannot be held for a build.
+	RollOut bool `protobuf:"varint,5,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
+	// Make a new version even if the newest has this value, and has been rejected.
+	Retry         bool `protobuf:"varint,8300,opt,name=retry,proto3" json:"retry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,13 +606,22 @@ func (x *SetSecretRequest) GetRollOut() bool {
 	return false
 }
 
+func (x *SetSecretRequest) GetRetry() bool {
+	if x != nil {
+		return x.Retry
+	}
+	return false
+}
+
 type SetSecretResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Absent unless the service's settings use the secret, and the service has a release.
 	PendingSettings *PendingSettings `protobuf:"bytes,2,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The newest version had this value already, so nothing has changed.
+	Unchanged     bool `protobuf:"varint,8300,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetSecretResponse) Reset() {
@@ -655,6 +666,13 @@ func (x *SetSecretResponse) GetPendingSettings() *PendingSettings {
 		return x.PendingSettings
 	}
 	return nil
+}
+
+func (x *SetSecretResponse) GetUnchanged() bool {
+	if x != nil {
+		return x.Unchanged
+	}
+	return false
 }
 
 // One version of a secret.
@@ -1642,8 +1660,10 @@ type PendingSettings struct {
 	WithheldSecrets []string `protobuf:"bytes,9,rep,name=withheld_secrets,json=withheldSecrets,proto3" json:"withheld_secrets,omitempty"`
 	// The revisions that will be tried again by themselves, after a rollout that did not succeed.
 	RetriedRevisions []uint32 `protobuf:"varint,10,rep,packed,name=retried_revisions,json=retriedRevisions,proto3" json:"retried_revisions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The secrets whose newest version is to roll out by itself, before any other change and even in a freeze.
+	DueSecrets    []string `protobuf:"bytes,8300,rep,name=due_secrets,json=dueSecrets,proto3" json:"due_secrets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingSettings) Reset() {
@@ -1742,6 +1762,13 @@ func (x *PendingSettings) GetWithheldSecrets() []string {
 func (x *PendingSettings) GetRetriedRevisions() []uint32 {
 	if x != nil {
 		return x.RetriedRevisions
+	}
+	return nil
+}
+
+func (x *PendingSettings) GetDueSecrets() []string {
+	if x != nil {
+		return x.DueSecrets
 	}
 	return nil
 }
@@ -6424,6 +6451,8 @@ type StageStatus struct {
 	StableSeq uint64 `protobuf:"varint,680,opt,name=stable_seq,json=stableSeq,proto3" json:"stable_seq,omitempty"`
 	// The earlier commits that the stable release leaves out.
 	StableWithout []string `protobuf:"bytes,681,rep,name=stable_without,json=stableWithout,proto3" json:"stable_without,omitempty"`
+	// The secrets of which the first stage has a newer version.
+	OlderSecrets  []string `protobuf:"bytes,8300,rep,name=older_secrets,json=olderSecrets,proto3" json:"older_secrets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6510,6 +6539,13 @@ func (x *StageStatus) GetStableSeq() uint64 {
 func (x *StageStatus) GetStableWithout() []string {
 	if x != nil {
 		return x.StableWithout
+	}
+	return nil
+}
+
+func (x *StageStatus) GetOlderSecrets() []string {
+	if x != nil {
+		return x.OlderSecrets
 	}
 	return nil
 }
@@ -8469,16 +8505,18 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x02 \x01(\tR\aservice\"C\n" +
 	"\x11GetKeyUseResponse\x12\x12\n" +
 	"\x04used\x18\x01 \x01(\bR\x04used\x12\x1a\n" +
-	"\bfleet_ms\x18\xa8- \x01(\x03R\afleetMs\"\x83\x01\n" +
+	"\bfleet_ms\x18\xa8- \x01(\x03R\afleetMs\"\x9a\x01\n" +
 	"\x10SetSecretRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x19\n" +
-	"\broll_out\x18\x05 \x01(\bR\arollOut\"w\n" +
+	"\broll_out\x18\x05 \x01(\bR\arollOut\x12\x15\n" +
+	"\x05retry\x18\xec@ \x01(\bR\x05retry\"\x96\x01\n" +
 	"\x11SetSecretResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12H\n" +
-	"\x10pending_settings\x18\x02 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"\xd0\x02\n" +
+	"\x10pending_settings\x18\x02 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x12\x1d\n" +
+	"\tunchanged\x18\xec@ \x01(\bR\tunchanged\"\xd0\x02\n" +
 	"\x06Secret\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -8569,7 +8607,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\"\xe3\x02\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\"\x85\x03\n" +
 	"\x0fPendingSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x18\n" +
 	"\achanges\x18\x02 \x03(\tR\achanges\x12%\n" +
@@ -8581,7 +8619,9 @@ const file_control_proto_rawDesc = "" +
 	"\fdue_revision\x18\b \x01(\rR\vdueRevision\x12)\n" +
 	"\x10withheld_secrets\x18\t \x03(\tR\x0fwithheldSecrets\x12+\n" +
 	"\x11retried_revisions\x18\n" +
-	" \x03(\rR\x10retriedRevisions\"\x15\n" +
+	" \x03(\rR\x10retriedRevisions\x12 \n" +
+	"\vdue_secrets\x18\xec@ \x03(\tR\n" +
+	"dueSecrets\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
 	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\xe3\x01\n" +
@@ -9016,7 +9056,7 @@ const file_control_proto_rawDesc = "" +
 	"\tkeep_data\x18\x05 \x01(\bR\bkeepData\"7\n" +
 	"\tSomeHosts\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x95\x02\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xbb\x02\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12!\n" +
@@ -9026,7 +9066,8 @@ const file_control_proto_rawDesc = "" +
 	"\awaiting\x18\x06 \x03(\v2\x18.fleetwave.v1.GateStatusR\awaiting\x12\x1e\n" +
 	"\n" +
 	"stable_seq\x18\xa8\x05 \x01(\x04R\tstableSeq\x12&\n" +
-	"\x0estable_without\x18\xa9\x05 \x03(\tR\rstableWithout\"\xc0\x02\n" +
+	"\x0estable_without\x18\xa9\x05 \x03(\tR\rstableWithout\x12$\n" +
+	"\rolder_secrets\x18\xec@ \x03(\tR\folderSecrets\"\xc0\x02\n" +
 	"\n" +
 	"GateStatus\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +

@@ -117,6 +117,8 @@ type Command struct {
 	Forgotten bool `protobuf:"varint,582,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// A thaw is refused if it would send a fault out again. A rollback may have been written since the leader asked that.
 	OnlyIfMended bool `protobuf:"varint,769,opt,name=only_if_mended,json=onlyIfMended,proto3" json:"only_if_mended,omitempty"`
+	// With set_secret: the id of a stored version that has the same value.
+	SameSecret string `protobuf:"bytes,8300,opt,name=same_secret,json=sameSecret,proto3" json:"same_secret,omitempty"`
 	// The ids of the running rollout's new secrets with which the leader has seen a host healthy.
 	WorkingSecrets []string `protobuf:"bytes,5800,rep,name=working_secrets,json=workingSecrets,proto3" json:"working_secrets,omitempty"`
 	// The leader has seen most of the hosts that report healthy in that rollout's last wave, and each of its new secrets work.
@@ -152,6 +154,7 @@ type Command struct {
 	//	*Command_SetSecret
 	//	*Command_DeleteSecret
 	//	*Command_RollOutSettings
+	//	*Command_Rotate
 	//	*Command_RegisterBuild
 	//	*Command_BuildStored
 	//	*Command_RecoverBuild
@@ -373,6 +376,13 @@ func (x *Command) GetOnlyIfMended() bool {
 		return x.OnlyIfMended
 	}
 	return false
+}
+
+func (x *Command) GetSameSecret() string {
+	if x != nil {
+		return x.SameSecret
+	}
+	return ""
 }
 
 func (x *Command) GetWorkingSecrets() []string {
@@ -633,6 +643,15 @@ func (x *Command) GetRollOutSettings() uint32 {
 		}
 	}
 	return 0
+}
+
+func (x *Command) GetRotate() *Rotate {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Rotate); ok {
+			return x.Rotate
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetRegisterBuild() *RegisterBuildRequest {
@@ -1106,6 +1125,10 @@ type Command_RollOutSettings struct {
 	RollOutSettings uint32 `protobuf:"varint,93,opt,name=roll_out_settings,json=rollOutSettings,proto3,oneof"`
 }
 
+type Command_Rotate struct {
+	Rotate *Rotate `protobuf:"bytes,8301,opt,name=rotate,proto3,oneof"`
+}
+
 type Command_RegisterBuild struct {
 	RegisterBuild *RegisterBuildRequest `protobuf:"bytes,30,opt,name=register_build,json=registerBuild,proto3,oneof"`
 }
@@ -1326,6 +1349,8 @@ func (*Command_SetSecret) isCommand_Kind() {}
 func (*Command_DeleteSecret) isCommand_Kind() {}
 
 func (*Command_RollOutSettings) isCommand_Kind() {}
+
+func (*Command_Rotate) isCommand_Kind() {}
 
 func (*Command_RegisterBuild) isCommand_Kind() {}
 
@@ -4295,6 +4320,60 @@ func (x *EnterStage) GetSequence() uint64 {
 	return 0
 }
 
+// Rotate starts a rollout of a stage's stable release with the new versions of secrets that are due there.
+type Rotate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stage uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	// It is rejected unless this is still the newest revision of the settings.
+	Revision      uint32 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rotate) Reset() {
+	*x = Rotate{}
+	mi := &file_log_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rotate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rotate) ProtoMessage() {}
+
+func (x *Rotate) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rotate.ProtoReflect.Descriptor instead.
+func (*Rotate) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Rotate) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *Rotate) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // The hosts that take turns to switch.
 type Turns struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4311,7 +4390,7 @@ type Turns struct {
 
 func (x *Turns) Reset() {
 	*x = Turns{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4323,7 +4402,7 @@ func (x *Turns) String() string {
 func (*Turns) ProtoMessage() {}
 
 func (x *Turns) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4336,7 +4415,7 @@ func (x *Turns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turns.ProtoReflect.Descriptor instead.
 func (*Turns) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Turns) GetWaiting() []byte {
@@ -4393,7 +4472,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4405,7 +4484,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4418,7 +4497,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Recall) GetRollout() string {
@@ -4486,7 +4565,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4577,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4590,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Notice) GetId() string {
@@ -4613,7 +4692,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4625,7 +4704,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4638,7 +4717,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Bar) GetBuild() string {
@@ -4718,6 +4797,8 @@ type OrderReceipt struct {
 	Digest []byte `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The version that the order gave a secret.
 	SecretVersion uint32 `protobuf:"varint,700,opt,name=secret_version,json=secretVersion,proto3" json:"secret_version,omitempty"`
+	// That version had the order's value already.
+	SecretUnchanged bool `protobuf:"varint,8300,opt,name=secret_unchanged,json=secretUnchanged,proto3" json:"secret_unchanged,omitempty"`
 	// The build that the order named. The digest leaves it out.
 	Build   string `protobuf:"bytes,9100,opt,name=build,proto3" json:"build,omitempty"`
 	Service string `protobuf:"bytes,9101,opt,name=service,proto3" json:"service,omitempty"`
@@ -4739,7 +4820,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4751,7 +4832,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4764,7 +4845,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -4821,6 +4902,13 @@ func (x *OrderReceipt) GetSecretVersion() uint32 {
 		return x.SecretVersion
 	}
 	return 0
+}
+
+func (x *OrderReceipt) GetSecretUnchanged() bool {
+	if x != nil {
+		return x.SecretUnchanged
+	}
+	return false
 }
 
 func (x *OrderReceipt) GetBuild() string {
@@ -4903,7 +4991,7 @@ type KeyRecords struct {
 
 func (x *KeyRecords) Reset() {
 	*x = KeyRecords{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +5003,7 @@ func (x *KeyRecords) String() string {
 func (*KeyRecords) ProtoMessage() {}
 
 func (x *KeyRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +5016,7 @@ func (x *KeyRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecords.ProtoReflect.Descriptor instead.
 func (*KeyRecords) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeyRecords) GetLastSerial() uint64 {
@@ -4976,7 +5064,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4988,7 +5076,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5001,7 +5089,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FileChange) GetKey() uint32 {
@@ -5043,7 +5131,7 @@ type BeginRound struct {
 
 func (x *BeginRound) Reset() {
 	*x = BeginRound{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5055,7 +5143,7 @@ func (x *BeginRound) String() string {
 func (*BeginRound) ProtoMessage() {}
 
 func (x *BeginRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5068,7 +5156,7 @@ func (x *BeginRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRound.ProtoReflect.Descriptor instead.
 func (*BeginRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BeginRound) GetCommit() string {
@@ -5098,7 +5186,7 @@ type DroppedHold struct {
 
 func (x *DroppedHold) Reset() {
 	*x = DroppedHold{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5110,7 +5198,7 @@ func (x *DroppedHold) String() string {
 func (*DroppedHold) ProtoMessage() {}
 
 func (x *DroppedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5123,7 +5211,7 @@ func (x *DroppedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedHold.ProtoReflect.Descriptor instead.
 func (*DroppedHold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DroppedHold) GetCommit() *Commit {
@@ -5151,7 +5239,7 @@ type BadFindings struct {
 
 func (x *BadFindings) Reset() {
 	*x = BadFindings{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5163,7 +5251,7 @@ func (x *BadFindings) String() string {
 func (*BadFindings) ProtoMessage() {}
 
 func (x *BadFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5176,7 +5264,7 @@ func (x *BadFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadFindings.ProtoReflect.Descriptor instead.
 func (*BadFindings) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BadFindings) GetRollout() string {
@@ -5204,7 +5292,7 @@ type EarlyWaves struct {
 
 func (x *EarlyWaves) Reset() {
 	*x = EarlyWaves{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5216,7 +5304,7 @@ func (x *EarlyWaves) String() string {
 func (*EarlyWaves) ProtoMessage() {}
 
 func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5229,7 +5317,7 @@ func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlyWaves.ProtoReflect.Descriptor instead.
 func (*EarlyWaves) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *EarlyWaves) GetBuild() string {
@@ -5260,7 +5348,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5272,7 +5360,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5332,7 +5420,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5344,7 +5432,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5424,7 +5512,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5436,7 +5524,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5491,7 +5579,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xac%\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xff%\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -5514,7 +5602,9 @@ const file_log_proto_rawDesc = "" +
 	"\areceipt\x18\x8dG \x01(\v2\x1a.fleetwave.v1.OrderReceiptR\areceipt\x120\n" +
 	"\tlast_goal\x18\xc5\x04 \x01(\v2\x12.fleetwave.v1.GoalR\blastGoal\x12\x1d\n" +
 	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x12%\n" +
-	"\x0eonly_if_mended\x18\x81\x06 \x01(\bR\fonlyIfMended\x12(\n" +
+	"\x0eonly_if_mended\x18\x81\x06 \x01(\bR\fonlyIfMended\x12 \n" +
+	"\vsame_secret\x18\xec@ \x01(\tR\n" +
+	"sameSecret\x12(\n" +
 	"\x0fworking_secrets\x18\xa8- \x03(\tR\x0eworkingSecrets\x12&\n" +
 	"\x0emostly_healthy\x18\xa9- \x01(\bR\rmostlyHealthy\x12\"\n" +
 	"\fsome_healthy\x18\xab- \x01(\bR\vsomeHealthy\x12$\n" +
@@ -5551,7 +5641,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"set_secret\x18[ \x01(\v2\x14.fleetwave.v1.SecretH\x00R\tsetSecret\x12H\n" +
 	"\rdelete_secret\x18\\ \x01(\v2!.fleetwave.v1.DeleteSecretRequestH\x00R\fdeleteSecret\x12,\n" +
-	"\x11roll_out_settings\x18] \x01(\rH\x00R\x0frollOutSettings\x12K\n" +
+	"\x11roll_out_settings\x18] \x01(\rH\x00R\x0frollOutSettings\x12/\n" +
+	"\x06rotate\x18\xed@ \x01(\v2\x14.fleetwave.v1.RotateH\x00R\x06rotate\x12K\n" +
 	"\x0eregister_build\x18\x1e \x01(\v2\".fleetwave.v1.RegisterBuildRequestH\x00R\rregisterBuild\x12>\n" +
 	"\fbuild_stored\x18\x1f \x01(\v2\x19.fleetwave.v1.BuildStoredH\x00R\vbuildStored\x12:\n" +
 	"\rrecover_build\x18% \x01(\v2\x13.fleetwave.v1.BuildH\x00R\frecoverBuild\x12N\n" +
@@ -5917,7 +6008,10 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"EnterStage\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa1\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\":\n" +
+	"\x06Rotate\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\rR\brevision\"\xa1\x01\n" +
 	"\x05Turns\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\fR\awaiting\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\fR\badmitted\x12\x18\n" +
@@ -5957,7 +6051,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05stage\x18\v \x01(\rR\x05stage\x12 \n" +
 	"\tconvicted\x18d \x01(\tB\x02\x18\x01R\tconvicted\x12\x1f\n" +
 	"\tproved_by\x18e \x03(\tB\x02\x18\x01R\bprovedBy\x12\x1d\n" +
-	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\xc2\x04\n" +
+	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\xee\x04\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -5966,7 +6060,8 @@ const file_log_proto_rawDesc = "" +
 	"\trejection\x18\x05 \x01(\tR\trejection\x12\x14\n" +
 	"\x05order\x18\x06 \x01(\tR\x05order\x12\x16\n" +
 	"\x06digest\x18\a \x01(\fR\x06digest\x12&\n" +
-	"\x0esecret_version\x18\xbc\x05 \x01(\rR\rsecretVersion\x12\x15\n" +
+	"\x0esecret_version\x18\xbc\x05 \x01(\rR\rsecretVersion\x12*\n" +
+	"\x10secret_unchanged\x18\xec@ \x01(\bR\x0fsecretUnchanged\x12\x15\n" +
 	"\x05build\x18\x8cG \x01(\tR\x05build\x12\x19\n" +
 	"\aservice\x18\x8dG \x01(\tR\aservice\x12\x13\n" +
 	"\x04salt\x18\x8eG \x01(\fR\x04salt\x12=\n" +
@@ -6017,7 +6112,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -6049,225 +6144,227 @@ var file_log_proto_goTypes = []any{
 	(*StageRecord)(nil),             // 27: fleetwave.v1.StageRecord
 	(*WaitingRelease)(nil),          // 28: fleetwave.v1.WaitingRelease
 	(*EnterStage)(nil),              // 29: fleetwave.v1.EnterStage
-	(*Turns)(nil),                   // 30: fleetwave.v1.Turns
-	(*Recall)(nil),                  // 31: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 32: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 33: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 34: fleetwave.v1.OrderReceipt
-	(*KeyRecords)(nil),              // 35: fleetwave.v1.KeyRecords
-	(*FileChange)(nil),              // 36: fleetwave.v1.FileChange
-	(*BeginRound)(nil),              // 37: fleetwave.v1.BeginRound
-	(*DroppedHold)(nil),             // 38: fleetwave.v1.DroppedHold
-	(*BadFindings)(nil),             // 39: fleetwave.v1.BadFindings
-	(*EarlyWaves)(nil),              // 40: fleetwave.v1.EarlyWaves
-	nil,                             // 41: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 42: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 43: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 44: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 45: fleetwave.v1.CanaryRound.Side
-	nil,                             // 46: fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	nil,                             // 47: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 48: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 49: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 50: fleetwave.v1.Node
-	(*Goal)(nil),                    // 51: fleetwave.v1.Goal
-	(*MemberList)(nil),              // 52: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 53: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 54: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 55: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 56: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 57: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 58: fleetwave.v1.Keys
-	(*Service)(nil),                 // 59: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 60: fleetwave.v1.ServiceOrder
-	(*KeepRequest)(nil),             // 61: fleetwave.v1.KeepRequest
-	(*Secret)(nil),                  // 62: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 63: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 64: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 65: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 66: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 67: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 68: fleetwave.v1.RebuildRequest
-	(*CommitOrder)(nil),             // 69: fleetwave.v1.CommitOrder
-	(*PublishRequest)(nil),          // 70: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 71: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 72: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 73: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 74: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 75: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 76: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 77: fleetwave.v1.Done
-	(Role)(0),                       // 78: fleetwave.v1.Role
-	(*Selector)(nil),                // 79: fleetwave.v1.Selector
-	(Cause)(0),                      // 80: fleetwave.v1.Cause
-	(*Run)(nil),                     // 81: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 82: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 83: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 84: fleetwave.v1.Access
-	(*Release)(nil),                 // 85: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 86: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 87: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 88: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 89: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 90: fleetwave.v1.Incident
-	(*Proposal)(nil),                // 91: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 92: fleetwave.v1.Source
-	(*ApplyServiceResponse)(nil),    // 93: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 94: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 95: fleetwave.v1.CanaryRun.Result
+	(*Rotate)(nil),                  // 30: fleetwave.v1.Rotate
+	(*Turns)(nil),                   // 31: fleetwave.v1.Turns
+	(*Recall)(nil),                  // 32: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 33: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 34: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 35: fleetwave.v1.OrderReceipt
+	(*KeyRecords)(nil),              // 36: fleetwave.v1.KeyRecords
+	(*FileChange)(nil),              // 37: fleetwave.v1.FileChange
+	(*BeginRound)(nil),              // 38: fleetwave.v1.BeginRound
+	(*DroppedHold)(nil),             // 39: fleetwave.v1.DroppedHold
+	(*BadFindings)(nil),             // 40: fleetwave.v1.BadFindings
+	(*EarlyWaves)(nil),              // 41: fleetwave.v1.EarlyWaves
+	nil,                             // 42: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 43: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 44: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 45: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 46: fleetwave.v1.CanaryRound.Side
+	nil,                             // 47: fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	nil,                             // 48: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 49: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 50: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 51: fleetwave.v1.Node
+	(*Goal)(nil),                    // 52: fleetwave.v1.Goal
+	(*MemberList)(nil),              // 53: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 54: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 55: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 56: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 57: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 58: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 59: fleetwave.v1.Keys
+	(*Service)(nil),                 // 60: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 61: fleetwave.v1.ServiceOrder
+	(*KeepRequest)(nil),             // 62: fleetwave.v1.KeepRequest
+	(*Secret)(nil),                  // 63: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 64: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 65: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 66: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 67: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 68: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 69: fleetwave.v1.RebuildRequest
+	(*CommitOrder)(nil),             // 70: fleetwave.v1.CommitOrder
+	(*PublishRequest)(nil),          // 71: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 72: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 73: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 74: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 75: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 76: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 77: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 78: fleetwave.v1.Done
+	(Role)(0),                       // 79: fleetwave.v1.Role
+	(*Selector)(nil),                // 80: fleetwave.v1.Selector
+	(Cause)(0),                      // 81: fleetwave.v1.Cause
+	(*Run)(nil),                     // 82: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 83: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 84: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 85: fleetwave.v1.Access
+	(*Release)(nil),                 // 86: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 87: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 88: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 89: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 90: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 91: fleetwave.v1.Incident
+	(*Proposal)(nil),                // 92: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 93: fleetwave.v1.Source
+	(*ApplyServiceResponse)(nil),    // 94: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 95: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 96: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	48,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	48,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	49,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	50,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	49,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	49,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	50,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	51,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
-	34,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
-	51,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	35,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
+	52,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
 	2,   // 7: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	52,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	53,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 9: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	50,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	50,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	53,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	51,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	51,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	54,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 13: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	54,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	55,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	56,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	57,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	58,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	59,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	60,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	60,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	60,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	61,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	62,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	63,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	64,  // 26: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	6,   // 27: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	65,  // 28: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	66,  // 29: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	67,  // 30: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	8,   // 31: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
-	8,   // 32: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	68,  // 33: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	69,  // 34: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
-	69,  // 35: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
-	37,  // 36: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	70,  // 37: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	13,  // 38: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	71,  // 39: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	26,  // 40: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	72,  // 41: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	9,   // 42: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	10,  // 43: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	11,  // 44: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	14,  // 45: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	13,  // 46: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	73,  // 47: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	74,  // 48: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	75,  // 49: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	15,  // 50: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	16,  // 51: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	17,  // 52: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	31,  // 53: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	50,  // 54: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	76,  // 55: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	29,  // 56: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	77,  // 57: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	77,  // 58: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	39,  // 59: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
-	12,  // 60: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	50,  // 61: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	52,  // 62: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 63: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	50,  // 64: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	78,  // 65: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	48,  // 66: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	79,  // 67: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	41,  // 68: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	48,  // 69: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	42,  // 70: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	80,  // 71: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	43,  // 72: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	44,  // 73: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	16,  // 74: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	45,  // 75: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	48,  // 76: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	48,  // 77: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	81,  // 78: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	82,  // 79: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 80: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	48,  // 81: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	50,  // 82: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 83: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	52,  // 84: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	22,  // 85: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	34,  // 86: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	83,  // 87: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	83,  // 88: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	62,  // 89: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	84,  // 90: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 91: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	35,  // 92: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	85,  // 93: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	59,  // 94: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	51,  // 95: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	39,  // 96: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	40,  // 97: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	86,  // 98: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	87,  // 99: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	65,  // 100: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	33,  // 101: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	88,  // 102: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 103: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	38,  // 104: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	23,  // 105: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	24,  // 106: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	46,  // 107: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	32,  // 108: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	32,  // 109: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	20,  // 110: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	31,  // 111: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	19,  // 112: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	89,  // 113: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18,  // 114: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	90,  // 115: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	30,  // 116: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	27,  // 117: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	25,  // 118: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	25,  // 119: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	36,  // 120: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	59,  // 121: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	85,  // 122: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	91,  // 123: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	62,  // 124: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	92,  // 125: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	47,  // 126: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	91,  // 127: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	85,  // 128: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 129: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	85,  // 130: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	85,  // 131: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	48,  // 132: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	89,  // 133: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	90,  // 134: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	88,  // 135: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	88,  // 136: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	80,  // 137: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	48,  // 138: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	93,  // 139: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	50,  // 140: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	94,  // 141: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	88,  // 142: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	95,  // 143: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	89,  // 144: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	85,  // 145: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	146, // [146:146] is the sub-list for method output_type
-	146, // [146:146] is the sub-list for method input_type
-	146, // [146:146] is the sub-list for extension type_name
-	146, // [146:146] is the sub-list for extension extendee
-	0,   // [0:146] is the sub-list for field type_name
+	55,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	56,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	57,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	58,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	59,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	60,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	61,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	61,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	61,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	62,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	63,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	64,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	30,  // 26: fleetwave.v1.Command.rotate:type_name -> fleetwave.v1.Rotate
+	65,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	6,   // 28: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	66,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	67,  // 30: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	68,  // 31: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	8,   // 32: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
+	8,   // 33: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	69,  // 34: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	70,  // 35: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	70,  // 36: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	38,  // 37: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	71,  // 38: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	13,  // 39: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	72,  // 40: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	26,  // 41: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	73,  // 42: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	9,   // 43: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	10,  // 44: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	11,  // 45: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	14,  // 46: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	13,  // 47: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	74,  // 48: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	75,  // 49: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	76,  // 50: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	15,  // 51: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	16,  // 52: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	17,  // 53: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	32,  // 54: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	51,  // 55: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	77,  // 56: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	29,  // 57: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	78,  // 58: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	78,  // 59: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	40,  // 60: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	12,  // 61: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	51,  // 62: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	53,  // 63: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 64: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	51,  // 65: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	79,  // 66: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	49,  // 67: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	80,  // 68: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	42,  // 69: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	49,  // 70: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	43,  // 71: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	81,  // 72: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	44,  // 73: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	45,  // 74: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	16,  // 75: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	46,  // 76: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	49,  // 77: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	49,  // 78: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	82,  // 79: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	83,  // 80: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 81: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	49,  // 82: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	51,  // 83: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 84: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	53,  // 85: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	22,  // 86: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	35,  // 87: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	84,  // 88: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	84,  // 89: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	63,  // 90: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	85,  // 91: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 92: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	36,  // 93: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	86,  // 94: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	60,  // 95: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	52,  // 96: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	40,  // 97: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	41,  // 98: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	87,  // 99: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	88,  // 100: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	66,  // 101: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	34,  // 102: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	89,  // 103: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 104: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	39,  // 105: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	23,  // 106: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	24,  // 107: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	47,  // 108: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	33,  // 109: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	33,  // 110: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	20,  // 111: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	32,  // 112: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	19,  // 113: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	90,  // 114: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18,  // 115: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	91,  // 116: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	31,  // 117: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	27,  // 118: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	25,  // 119: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	25,  // 120: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	37,  // 121: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	60,  // 122: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	86,  // 123: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	92,  // 124: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	63,  // 125: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	93,  // 126: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	48,  // 127: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	92,  // 128: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	86,  // 129: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 130: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	86,  // 131: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	86,  // 132: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	49,  // 133: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	90,  // 134: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	91,  // 135: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	89,  // 136: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	89,  // 137: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	81,  // 138: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	49,  // 139: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	94,  // 140: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	51,  // 141: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	95,  // 142: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	89,  // 143: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	96,  // 144: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	90,  // 145: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	86,  // 146: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	147, // [147:147] is the sub-list for method output_type
+	147, // [147:147] is the sub-list for method input_type
+	147, // [147:147] is the sub-list for extension type_name
+	147, // [147:147] is the sub-list for extension extendee
+	0,   // [0:147] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6304,6 +6401,7 @@ func file_log_proto_init() {
 		(*Command_SetSecret)(nil),
 		(*Command_DeleteSecret)(nil),
 		(*Command_RollOutSettings)(nil),
+		(*Command_Rotate)(nil),
 		(*Command_RegisterBuild)(nil),
 		(*Command_BuildStored)(nil),
 		(*Command_RecoverBuild)(nil),
@@ -6352,7 +6450,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
