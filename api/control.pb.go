@@ -256,7 +256,9 @@ type ApplyServiceRequest struct {
 	// Refuse the order unless this is still GetServiceResponse.file_version. A service that does not exist has zero.
 	IfFileVersion *uint32 `protobuf:"varint,681,opt,name=if_file_version,json=ifFileVersion,proto3,oneof" json:"if_file_version,omitempty"`
 	// For one of several services that are applied together: a digest of them all. An order with another digest is no repeat.
-	GroupDigest   []byte `protobuf:"bytes,9100,opt,name=group_digest,json=groupDigest,proto3" json:"group_digest,omitempty"`
+	GroupDigest []byte `protobuf:"bytes,9100,opt,name=group_digest,json=groupDigest,proto3" json:"group_digest,omitempty"`
+	// Let the file take the home out of data, or drop a folder that only releases which were rolled back have had. No file is deleted.
+	AbandonData   bool `protobuf:"varint,8100,opt,name=abandon_data,json=abandonData,proto3" json:"abandon_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,13 @@ func (x *ApplyServiceRequest) GetGroupDigest() []byte {
 		return x.GroupDigest
 	}
 	return nil
+}
+
+func (x *ApplyServiceRequest) GetAbandonData() bool {
+	if x != nil {
+		return x.AbandonData
+	}
+	return false
 }
 
 type ApplyServiceResponse struct {
@@ -1524,8 +1533,10 @@ type GoalView struct {
 	// The builds that hosts are told to fetch, most urgent first.
 	Stage []*Stage `protobuf:"bytes,9,rep,name=stage,proto3" json:"stage,omitempty"`
 	// The builds most recently withdrawn after a success.
-	Withdrawn     []string `protobuf:"bytes,10,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	Deleted       bool     `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Withdrawn []string `protobuf:"bytes,10,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Deleted   bool     `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The home of every new release is data, whatever its file states.
+	HomeIsData    bool `protobuf:"varint,8100,opt,name=home_is_data,json=homeIsData,proto3" json:"home_is_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1633,6 +1644,13 @@ func (x *GoalView) GetWithdrawn() []string {
 func (x *GoalView) GetDeleted() bool {
 	if x != nil {
 		return x.Deleted
+	}
+	return false
+}
+
+func (x *GoalView) GetHomeIsData() bool {
+	if x != nil {
+		return x.HomeIsData
 	}
 	return false
 }
@@ -6142,9 +6160,11 @@ type ServiceHealth struct {
 	Kept        *KeptPrograms `protobuf:"bytes,640,opt,name=kept,proto3" json:"kept,omitempty"`
 	// The hosts that still serve a release which has been rolled back. They are not among the healthy, and nor are those on a release
 	// that is not on record.
-	Returning     *SomeHosts `protobuf:"bytes,6100,opt,name=returning,proto3" json:"returning,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Returning *SomeHosts `protobuf:"bytes,6100,opt,name=returning,proto3" json:"returning,omitempty"`
+	// The service's home is data, although its file does not say so.
+	HomeIsDataUnstated bool `protobuf:"varint,8100,opt,name=home_is_data_unstated,json=homeIsDataUnstated,proto3" json:"home_is_data_unstated,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ServiceHealth) Reset() {
@@ -6240,6 +6260,13 @@ func (x *ServiceHealth) GetReturning() *SomeHosts {
 	return nil
 }
 
+func (x *ServiceHealth) GetHomeIsDataUnstated() bool {
+	if x != nil {
+		return x.HomeIsDataUnstated
+	}
+	return false
+}
+
 // The hosts that keep a healthy program which was rolled back, because the stable release does not start beside it.
 type KeptPrograms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -6314,7 +6341,9 @@ type OldPrograms struct {
 	PiledUp      *SomeHosts `protobuf:"bytes,3,opt,name=piled_up,json=piledUp,proto3" json:"piled_up,omitempty"`
 	MostDraining uint32     `protobuf:"varint,4,opt,name=most_draining,json=mostDraining,proto3" json:"most_draining,omitempty"`
 	// The service has run.data or a writable mount.
-	KeepData      bool `protobuf:"varint,5,opt,name=keep_data,json=keepData,proto3" json:"keep_data,omitempty"`
+	KeepData bool `protobuf:"varint,5,opt,name=keep_data,json=keepData,proto3" json:"keep_data,omitempty"`
+	// The hosts on which, in the last day, one has exited with an error after its stop signal.
+	FailedToStop  *SomeHosts `protobuf:"bytes,8100,opt,name=failed_to_stop,json=failedToStop,proto3" json:"failed_to_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6382,6 +6411,13 @@ func (x *OldPrograms) GetKeepData() bool {
 		return x.KeepData
 	}
 	return false
+}
+
+func (x *OldPrograms) GetFailedToStop() *SomeHosts {
+	if x != nil {
+		return x.FailedToStop
+	}
+	return nil
 }
 
 type SomeHosts struct {
@@ -8482,7 +8518,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\vfleet.proto\"\x06\n" +
-	"\x04Done\"\xa0\x02\n" +
+	"\x04Done\"\xc4\x02\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\aservice\x18\x02 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12\x14\n" +
@@ -8490,7 +8526,8 @@ const file_control_proto_rawDesc = "" +
 	"\broll_out\x18Z \x01(\bR\arollOut\x12/\n" +
 	"\x13keep_others_changes\x18\xa8\x05 \x01(\bR\x11keepOthersChanges\x12,\n" +
 	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x00R\rifFileVersion\x88\x01\x01\x12\"\n" +
-	"\fgroup_digest\x18\x8cG \x01(\fR\vgroupDigestB\x12\n" +
+	"\fgroup_digest\x18\x8cG \x01(\fR\vgroupDigest\x12\"\n" +
+	"\fabandon_data\x18\xa4? \x01(\bR\vabandonDataB\x12\n" +
 	"\x10_if_file_version\"\x81\x02\n" +
 	"\x14ApplyServiceResponse\x12\x1d\n" +
 	"\n" +
@@ -8593,7 +8630,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x123\n" +
 	"\x16only_with_its_settings\x18\x03 \x01(\bR\x13onlyWithItsSettings\x12\x11\n" +
-	"\x03bar\x18\x88@ \x01(\tR\x03bar\"\x9e\x03\n" +
+	"\x03bar\x18\x88@ \x01(\tR\x03bar\"\xc1\x03\n" +
 	"\bGoalView\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -8607,7 +8644,9 @@ const file_control_proto_rawDesc = "" +
 	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\"\x85\x03\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\x12!\n" +
+	"\fhome_is_data\x18\xa4? \x01(\bR\n" +
+	"homeIsData\"\x85\x03\n" +
 	"\x0fPendingSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x18\n" +
 	"\achanges\x18\x02 \x03(\tR\achanges\x12%\n" +
@@ -9032,7 +9071,7 @@ const file_control_proto_rawDesc = "" +
 	"awaitsKeep\x12*\n" +
 	"\x10dropped_webhooks\x18\xc5\x04 \x01(\rR\x0fdroppedWebhooks\x12)\n" +
 	"\x04held\x18\x88\x04 \x03(\v2\x14.fleetwave.v1.CommitR\x04held\x12\"\n" +
-	"\fheld_commits\x18\x89\x04 \x01(\rR\vheldCommits\"\x95\x03\n" +
+	"\fheld_commits\x18\x89\x04 \x01(\rR\vheldCommits\"\xc9\x03\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -9043,17 +9082,19 @@ const file_control_proto_rawDesc = "" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12=\n" +
 	"\fold_programs\x18\xec\x04 \x01(\v2\x19.fleetwave.v1.OldProgramsR\voldPrograms\x12/\n" +
 	"\x04kept\x18\x80\x05 \x01(\v2\x1a.fleetwave.v1.KeptProgramsR\x04kept\x126\n" +
-	"\treturning\x18\xd4/ \x01(\v2\x17.fleetwave.v1.SomeHostsR\treturning\"m\n" +
+	"\treturning\x18\xd4/ \x01(\v2\x17.fleetwave.v1.SomeHostsR\treturning\x122\n" +
+	"\x15home_is_data_unstated\x18\xa4? \x01(\bR\x12homeIsDataUnstated\"m\n" +
 	"\fKeptPrograms\x12-\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x05hosts\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\xe7\x01\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xa7\x02\n" +
 	"\vOldPrograms\x12/\n" +
 	"\x06killed\x18\x01 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x06killed\x121\n" +
 	"\aawaited\x18\x02 \x01(\v2\x17.fleetwave.v1.SomeHostsR\aawaited\x122\n" +
 	"\bpiled_up\x18\x03 \x01(\v2\x17.fleetwave.v1.SomeHostsR\apiledUp\x12#\n" +
 	"\rmost_draining\x18\x04 \x01(\rR\fmostDraining\x12\x1b\n" +
-	"\tkeep_data\x18\x05 \x01(\bR\bkeepData\"7\n" +
+	"\tkeep_data\x18\x05 \x01(\bR\bkeepData\x12>\n" +
+	"\x0efailed_to_stop\x18\xa4? \x01(\v2\x17.fleetwave.v1.SomeHostsR\ffailedToStop\"7\n" +
 	"\tSomeHosts\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\"\xbb\x02\n" +
@@ -9560,155 +9601,156 @@ var file_control_proto_depIdxs = []int32{
 	78,  // 86: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
 	78,  // 87: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
 	78,  // 88: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	80,  // 89: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	118, // 90: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	127, // 91: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	83,  // 92: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	86,  // 93: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	85,  // 94: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	83,  // 95: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	123, // 96: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	122, // 97: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	126, // 98: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	113, // 99: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	114, // 100: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	115, // 101: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	116, // 102: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	117, // 103: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	126, // 104: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	98,  // 105: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	98,  // 106: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	131, // 107: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	95,  // 108: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	117, // 109: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	98,  // 110: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	132, // 111: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	132, // 112: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	96,  // 113: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	96,  // 114: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 115: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	16,  // 116: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 117: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	22,  // 118: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	16,  // 119: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	16,  // 120: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	8,   // 121: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	11,  // 122: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	13,  // 123: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	24,  // 124: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	27,  // 125: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	28,  // 126: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	29,  // 127: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	30,  // 128: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	35,  // 129: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	37,  // 130: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	38,  // 131: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	36,  // 132: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	39,  // 133: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	45,  // 134: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	48,  // 135: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	44,  // 136: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	43,  // 137: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	43,  // 138: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	42,  // 139: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	50,  // 140: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	54,  // 141: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	56,  // 142: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	55,  // 143: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	133, // 144: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	134, // 145: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	58,  // 146: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	59,  // 147: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	6,   // 148: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	65,  // 149: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	67,  // 150: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	66,  // 151: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	66,  // 152: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	62,  // 153: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	64,  // 154: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	68,  // 155: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	69,  // 156: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	71,  // 157: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	72,  // 158: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	72,  // 159: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	87,  // 160: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	135, // 161: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	136, // 162: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	90,  // 163: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	93,  // 164: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	14,  // 165: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	92,  // 166: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	88,  // 167: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	94,  // 168: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	95,  // 169: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	102, // 170: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	104, // 171: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	99,  // 172: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	101, // 173: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 174: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 175: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	18,  // 176: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	23,  // 177: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 178: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 179: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	9,   // 180: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	12,  // 181: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 182: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	25,  // 183: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	137, // 184: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	125, // 185: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	125, // 186: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	31,  // 187: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	125, // 188: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 189: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	125, // 190: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	125, // 191: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	40,  // 192: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	47,  // 193: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	49,  // 194: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 195: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 196: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 197: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 198: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	51,  // 199: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	123, // 200: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	57,  // 201: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 202: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 203: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	138, // 204: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 205: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	60,  // 206: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	7,   // 207: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	3,   // 208: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	68,  // 209: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 210: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 211: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	63,  // 212: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 213: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	70,  // 214: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	18,  // 215: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 216: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	73,  // 217: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	73,  // 218: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	91,  // 219: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	139, // 220: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	91,  // 221: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	91,  // 222: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	122, // 223: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	15,  // 224: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 225: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	89,  // 226: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	3,   // 227: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	97,  // 228: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	103, // 229: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 230: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	100, // 231: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 232: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	174, // [174:233] is the sub-list for method output_type
-	115, // [115:174] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	78,  // 89: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	80,  // 90: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	118, // 91: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	127, // 92: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	83,  // 93: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	86,  // 94: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	85,  // 95: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	83,  // 96: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	123, // 97: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	122, // 98: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	126, // 99: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	113, // 100: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	114, // 101: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	115, // 102: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	116, // 103: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	117, // 104: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	126, // 105: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	98,  // 106: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	98,  // 107: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	131, // 108: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	95,  // 109: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	117, // 110: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	98,  // 111: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	132, // 112: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	132, // 113: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	96,  // 114: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	96,  // 115: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 116: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	16,  // 117: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 118: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	22,  // 119: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	16,  // 120: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	16,  // 121: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	8,   // 122: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	11,  // 123: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	13,  // 124: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	24,  // 125: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	27,  // 126: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	28,  // 127: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	29,  // 128: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	30,  // 129: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	35,  // 130: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	37,  // 131: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	38,  // 132: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	36,  // 133: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	39,  // 134: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	45,  // 135: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	48,  // 136: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	44,  // 137: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	43,  // 138: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	43,  // 139: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	42,  // 140: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	50,  // 141: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	54,  // 142: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	56,  // 143: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	55,  // 144: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	133, // 145: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	134, // 146: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	58,  // 147: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	59,  // 148: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	6,   // 149: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	65,  // 150: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	67,  // 151: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	66,  // 152: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	66,  // 153: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	62,  // 154: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	64,  // 155: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	68,  // 156: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	69,  // 157: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	71,  // 158: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	72,  // 159: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	72,  // 160: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	87,  // 161: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	135, // 162: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	136, // 163: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	90,  // 164: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	93,  // 165: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	14,  // 166: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	92,  // 167: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	88,  // 168: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	94,  // 169: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	95,  // 170: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	102, // 171: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	104, // 172: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	99,  // 173: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	101, // 174: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 175: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 176: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	18,  // 177: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	23,  // 178: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 179: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 180: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	9,   // 181: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	12,  // 182: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 183: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	25,  // 184: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	137, // 185: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	125, // 186: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	125, // 187: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	31,  // 188: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	125, // 189: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 190: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	125, // 191: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	125, // 192: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	40,  // 193: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	47,  // 194: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	49,  // 195: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 196: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 197: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 198: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 199: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	51,  // 200: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	123, // 201: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	57,  // 202: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 203: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 204: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	138, // 205: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 206: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	60,  // 207: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	7,   // 208: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	3,   // 209: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	68,  // 210: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 211: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 212: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	63,  // 213: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 214: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	70,  // 215: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	18,  // 216: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 217: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	73,  // 218: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	73,  // 219: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	91,  // 220: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	139, // 221: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	91,  // 222: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	91,  // 223: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	122, // 224: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	15,  // 225: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 226: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	89,  // 227: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	3,   // 228: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	97,  // 229: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	103, // 230: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 231: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	100, // 232: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 233: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	175, // [175:234] is the sub-list for method output_type
+	116, // [116:175] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -422,6 +422,63 @@ func (Run_Runtime) EnumDescriptor() ([]byte, []int) {
 	return file_fleet_proto_rawDescGZIP(), []int{16, 2}
 }
 
+// What a program may do with the folder that it gets as $HOME.
+type Run_Home int32
+
+const (
+	// The home is data for a stop-first program, and otherwise read-only. See also Goal.data_home_through.
+	Run_HOME_UNSPECIFIED Run_Home = 0
+	// Only its .cache can be written to.
+	Run_HOME_READ_ONLY Run_Home = 1
+	// It is new and empty at each start, and deleted when the program has ended.
+	Run_HOME_SCRATCH Run_Home = 2
+	// It outlives builds, under the rules of run.data.
+	Run_HOME_DATA Run_Home = 3
+)
+
+// Enum value maps for Run_Home.
+var (
+	Run_Home_name = map[int32]string{
+		0: "HOME_UNSPECIFIED",
+		1: "HOME_READ_ONLY",
+		2: "HOME_SCRATCH",
+		3: "HOME_DATA",
+	}
+	Run_Home_value = map[string]int32{
+		"HOME_UNSPECIFIED": 0,
+		"HOME_READ_ONLY":   1,
+		"HOME_SCRATCH":     2,
+		"HOME_DATA":        3,
+	}
+)
+
+func (x Run_Home) Enum() *Run_Home {
+	p := new(Run_Home)
+	*p = x
+	return p
+}
+
+func (x Run_Home) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Run_Home) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[7].Descriptor()
+}
+
+func (Run_Home) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[7]
+}
+
+func (x Run_Home) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Run_Home.Descriptor instead.
+func (Run_Home) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{16, 3}
+}
+
 type CanaryRun_Result int32
 
 const (
@@ -461,11 +518,11 @@ func (x CanaryRun_Result) String() string {
 }
 
 func (CanaryRun_Result) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[7].Descriptor()
+	return file_fleet_proto_enumTypes[8].Descriptor()
 }
 
 func (CanaryRun_Result) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[7]
+	return &file_fleet_proto_enumTypes[8]
 }
 
 func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
@@ -511,11 +568,11 @@ func (x Incident_Kind) String() string {
 }
 
 func (Incident_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[8].Descriptor()
+	return file_fleet_proto_enumTypes[9].Descriptor()
 }
 
 func (Incident_Kind) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[8]
+	return &file_fleet_proto_enumTypes[9]
 }
 
 func (x Incident_Kind) Number() protoreflect.EnumNumber {
@@ -569,11 +626,11 @@ func (x Proposal_State) String() string {
 }
 
 func (Proposal_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[9].Descriptor()
+	return file_fleet_proto_enumTypes[10].Descriptor()
 }
 
 func (Proposal_State) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[9]
+	return &file_fleet_proto_enumTypes[10]
 }
 
 func (x Proposal_State) Number() protoreflect.EnumNumber {
@@ -624,11 +681,11 @@ func (x Round_Outcome) String() string {
 }
 
 func (Round_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[10].Descriptor()
+	return file_fleet_proto_enumTypes[11].Descriptor()
 }
 
 func (Round_Outcome) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[10]
+	return &file_fleet_proto_enumTypes[11]
 }
 
 func (x Round_Outcome) Number() protoreflect.EnumNumber {
@@ -685,11 +742,11 @@ func (x Hold_Reason) String() string {
 }
 
 func (Hold_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[11].Descriptor()
+	return file_fleet_proto_enumTypes[12].Descriptor()
 }
 
 func (Hold_Reason) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[11]
+	return &file_fleet_proto_enumTypes[12]
 }
 
 func (x Hold_Reason) Number() protoreflect.EnumNumber {
@@ -751,11 +808,11 @@ func (x Hold_Guard) String() string {
 }
 
 func (Hold_Guard) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[12].Descriptor()
+	return file_fleet_proto_enumTypes[13].Descriptor()
 }
 
 func (Hold_Guard) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[12]
+	return &file_fleet_proto_enumTypes[13]
 }
 
 func (x Hold_Guard) Number() protoreflect.EnumNumber {
@@ -1662,8 +1719,10 @@ type Service struct {
 	Stages []*RolloutStage `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The file says that run.replace is start-first. A program with run.data or a writable mount needs this, or stop-first.
 	StartFirstStated bool `protobuf:"varint,620,opt,name=start_first_stated,json=startFirstStated,proto3" json:"start_first_stated,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The file says that run.drain is forever. A file for a program with data needs this, or a time.
+	DrainsForever bool `protobuf:"varint,8100,opt,name=drains_forever,json=drainsForever,proto3" json:"drains_forever,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Service) Reset() {
@@ -1748,6 +1807,13 @@ func (x *Service) GetStages() []*RolloutStage {
 func (x *Service) GetStartFirstStated() bool {
 	if x != nil {
 		return x.StartFirstStated
+	}
+	return false
+}
+
+func (x *Service) GetDrainsForever() bool {
+	if x != nil {
+		return x.DrainsForever
 	}
 	return false
 }
@@ -2228,7 +2294,8 @@ type Run struct {
 	// The stop signal goes to the command's own process, and to the others only once that has exited.
 	SignalMainFirst bool `protobuf:"varint,622,opt,name=signal_main_first,json=signalMainFirst,proto3" json:"signal_main_first,omitempty"`
 	// A container's file states SIGTERM, which is also the default. The image's own stop signal is then not used.
-	StopSignalStated bool `protobuf:"varint,700,opt,name=stop_signal_stated,json=stopSignalStated,proto3" json:"stop_signal_stated,omitempty"`
+	StopSignalStated bool     `protobuf:"varint,700,opt,name=stop_signal_stated,json=stopSignalStated,proto3" json:"stop_signal_stated,omitempty"`
+	Home             Run_Home `protobuf:"varint,8100,opt,name=home,proto3,enum=fleetwave.v1.Run_Home" json:"home,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2415,6 +2482,13 @@ func (x *Run) GetStopSignalStated() bool {
 		return x.StopSignalStated
 	}
 	return false
+}
+
+func (x *Run) GetHome() Run_Home {
+	if x != nil {
+		return x.Home
+	}
+	return Run_HOME_UNSPECIFIED
 }
 
 // A port that a program listens on besides $PORT.
@@ -4122,8 +4196,11 @@ type Goal struct {
 	// Likewise, the policy of the running rollout. It has no comparisons, and so no address or command: there is only a digest of those.
 	RunningPolicy      *Policy `protobuf:"bytes,5900,opt,name=running_policy,json=runningPolicy,proto3" json:"running_policy,omitempty"`
 	RunningComparisons []byte  `protobuf:"bytes,5901,opt,name=running_comparisons,json=runningComparisons,proto3" json:"running_comparisons,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Releases with this sequence or a lower one have a home that is data, whatever they state. It is the highest number until an
+	// operator abandons the home, and zero if the service's home has never been data.
+	DataHomeThrough uint64 `protobuf:"varint,8100,opt,name=data_home_through,json=dataHomeThrough,proto3" json:"data_home_through,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Goal) Reset() {
@@ -4331,6 +4408,13 @@ func (x *Goal) GetRunningComparisons() []byte {
 		return x.RunningComparisons
 	}
 	return nil
+}
+
+func (x *Goal) GetDataHomeThrough() uint64 {
+	if x != nil {
+		return x.DataHomeThrough
+	}
+	return 0
 }
 
 type Stops struct {
@@ -7151,7 +7235,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bWanLimit\x12\x19\n" +
 	"\bregion_a\x18\x01 \x01(\tR\aregionA\x12\x19\n" +
 	"\bregion_b\x18\x02 \x01(\tR\aregionB\x12\x12\n" +
-	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\xc8\x02\n" +
+	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\xf0\x02\n" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06source\x18\x02 \x01(\v2\x14.fleetwave.v1.SourceR\x06source\x12#\n" +
@@ -7160,7 +7244,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06policy\x18\x05 \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06notify\x18\x06 \x03(\tR\x06notify\x123\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x1a.fleetwave.v1.RolloutStageR\x06stages\x12-\n" +
-	"\x12start_first_stated\x18\xec\x04 \x01(\bR\x10startFirstStated\"\xb3\x01\n" +
+	"\x12start_first_stated\x18\xec\x04 \x01(\bR\x10startFirstStated\x12&\n" +
+	"\x0edrains_forever\x18\xa4? \x01(\bR\rdrainsForever\"\xb3\x01\n" +
 	"\fRolloutStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x05hosts\x18\x02 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x17\n" +
@@ -7207,8 +7292,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\tdashboard\x18\x05 \x01(\tR\tdashboard\x12\x1d\n" +
 	"\n" +
 	"auto_merge\x18\x06 \x01(\tR\tautoMerge\x12$\n" +
-	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\xa1\n" +
-	"\n" +
+	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\xa1\v\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
 	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x128\n" +
@@ -7233,7 +7317,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\fdrain_stated\x18\xec\x04 \x01(\bR\vdrainStated\x12\"\n" +
 	"\fmax_draining\x18\xed\x04 \x01(\rR\vmaxDraining\x12+\n" +
 	"\x11signal_main_first\x18\xee\x04 \x01(\bR\x0fsignalMainFirst\x12-\n" +
-	"\x12stop_signal_stated\x18\xbc\x05 \x01(\bR\x10stopSignalStated\x1a6\n" +
+	"\x12stop_signal_stated\x18\xbc\x05 \x01(\bR\x10stopSignalStated\x12+\n" +
+	"\x04home\x18\xa4? \x01(\x0e2\x16.fleetwave.v1.Run.HomeR\x04home\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aS\n" +
@@ -7258,7 +7343,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\x12REPLACE_STOP_FIRST\x10\x01\"5\n" +
 	"\aRuntime\x12\x13\n" +
 	"\x0fRUNTIME_PROCESS\x10\x00\x12\x15\n" +
-	"\x11RUNTIME_CONTAINER\x10\x01\"F\n" +
+	"\x11RUNTIME_CONTAINER\x10\x01\"Q\n" +
+	"\x04Home\x12\x14\n" +
+	"\x10HOME_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eHOME_READ_ONLY\x10\x01\x12\x10\n" +
+	"\fHOME_SCRATCH\x10\x02\x12\r\n" +
+	"\tHOME_DATA\x10\x03\"F\n" +
 	"\x04Port\x12\x16\n" +
 	"\x06listen\x18\x01 \x01(\tR\x06listen\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
@@ -7443,7 +7533,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
 	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
 	"\tfor_group\x18d \x01(\bR\bforGroup\x12\x16\n" +
-	"\x06stored\x18e \x01(\bR\x06stored\"\x8a\t\n" +
+	"\x06stored\x18e \x01(\bR\x06stored\"\xb7\t\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -7472,7 +7562,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x10recent_successes\x18\xa9- \x01(\fR\x0frecentSuccesses\x12*\n" +
 	"\x05stops\x18\x802 \x01(\v2\x13.fleetwave.v1.StopsR\x05stops\x12<\n" +
 	"\x0erunning_policy\x18\x8c. \x01(\v2\x14.fleetwave.v1.PolicyR\rrunningPolicy\x120\n" +
-	"\x13running_comparisons\x18\x8d. \x01(\fR\x12runningComparisons\x1aA\n" +
+	"\x13running_comparisons\x18\x8d. \x01(\fR\x12runningComparisons\x12+\n" +
+	"\x11data_home_through\x18\xa4? \x01(\x04R\x0fdataHomeThrough\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
@@ -7833,7 +7924,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
+var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
 var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
@@ -7843,222 +7934,224 @@ var file_fleet_proto_goTypes = []any{
 	(Run_Front)(0),        // 4: fleetwave.v1.Run.Front
 	(Run_Replace)(0),      // 5: fleetwave.v1.Run.Replace
 	(Run_Runtime)(0),      // 6: fleetwave.v1.Run.Runtime
-	(CanaryRun_Result)(0), // 7: fleetwave.v1.CanaryRun.Result
-	(Incident_Kind)(0),    // 8: fleetwave.v1.Incident.Kind
-	(Proposal_State)(0),   // 9: fleetwave.v1.Proposal.State
-	(Round_Outcome)(0),    // 10: fleetwave.v1.Round.Outcome
-	(Hold_Reason)(0),      // 11: fleetwave.v1.Hold.Reason
-	(Hold_Guard)(0),       // 12: fleetwave.v1.Hold.Guard
-	(*Signed)(nil),        // 13: fleetwave.v1.Signed
-	(*Stamp)(nil),         // 14: fleetwave.v1.Stamp
-	(*Node)(nil),          // 15: fleetwave.v1.Node
-	(*Scope)(nil),         // 16: fleetwave.v1.Scope
-	(*Session)(nil),       // 17: fleetwave.v1.Session
-	(*MemberList)(nil),    // 18: fleetwave.v1.MemberList
-	(*SerialRange)(nil),   // 19: fleetwave.v1.SerialRange
-	(*Keys)(nil),          // 20: fleetwave.v1.Keys
-	(*Envelope)(nil),      // 21: fleetwave.v1.Envelope
-	(*Limits)(nil),        // 22: fleetwave.v1.Limits
-	(*WanLimit)(nil),      // 23: fleetwave.v1.WanLimit
-	(*Service)(nil),       // 24: fleetwave.v1.Service
-	(*RolloutStage)(nil),  // 25: fleetwave.v1.RolloutStage
-	(*Window)(nil),        // 26: fleetwave.v1.Window
-	(*Source)(nil),        // 27: fleetwave.v1.Source
-	(*Forge)(nil),         // 28: fleetwave.v1.Forge
-	(*Run)(nil),           // 29: fleetwave.v1.Run
-	(*Port)(nil),          // 30: fleetwave.v1.Port
-	(*Resources)(nil),     // 31: fleetwave.v1.Resources
-	(*Override)(nil),      // 32: fleetwave.v1.Override
-	(*SecretRef)(nil),     // 33: fleetwave.v1.SecretRef
-	(*Health)(nil),        // 34: fleetwave.v1.Health
-	(*Selector)(nil),      // 35: fleetwave.v1.Selector
-	(*Values)(nil),        // 36: fleetwave.v1.Values
-	(*Policy)(nil),        // 37: fleetwave.v1.Policy
-	(*Amount)(nil),        // 38: fleetwave.v1.Amount
-	(*IgnoreSilent)(nil),  // 39: fleetwave.v1.IgnoreSilent
-	(*Canaries)(nil),      // 40: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 41: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 42: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 43: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 44: fleetwave.v1.Comparison
-	(*Build)(nil),         // 45: fleetwave.v1.Build
-	(*Release)(nil),       // 46: fleetwave.v1.Release
-	(*Stage)(nil),         // 47: fleetwave.v1.Stage
-	(*Goal)(nil),          // 48: fleetwave.v1.Goal
-	(*Stops)(nil),         // 49: fleetwave.v1.Stops
-	(*Assignment)(nil),    // 50: fleetwave.v1.Assignment
-	(*GoodReleases)(nil),  // 51: fleetwave.v1.GoodReleases
-	(*PermitScope)(nil),   // 52: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 53: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 54: fleetwave.v1.Wave
-	(*Ending)(nil),        // 55: fleetwave.v1.Ending
-	(*Incident)(nil),      // 56: fleetwave.v1.Incident
-	(*Notification)(nil),  // 57: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 58: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 59: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 60: fleetwave.v1.Revert
-	(*Proposal)(nil),      // 61: fleetwave.v1.Proposal
-	(*BuildResult)(nil),   // 62: fleetwave.v1.BuildResult
-	(*Commit)(nil),        // 63: fleetwave.v1.Commit
-	(*Tree)(nil),          // 64: fleetwave.v1.Tree
-	(*Trial)(nil),         // 65: fleetwave.v1.Trial
-	(*Round)(nil),         // 66: fleetwave.v1.Round
-	(*Hold)(nil),          // 67: fleetwave.v1.Hold
-	(*HoldOrder)(nil),     // 68: fleetwave.v1.HoldOrder
-	nil,                   // 69: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 70: fleetwave.v1.Scope.ServicesEntry
-	nil,                   // 71: fleetwave.v1.Run.EnvEntry
-	nil,                   // 72: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 73: fleetwave.v1.Run.PortsEntry
-	nil,                   // 74: fleetwave.v1.Override.EnvEntry
-	nil,                   // 75: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 76: fleetwave.v1.Health.HeadersEntry
-	nil,                   // 77: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 78: fleetwave.v1.Comparison.HeadersEntry
-	nil,                   // 79: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                   // 80: fleetwave.v1.Goal.UnchangedSinceEntry
-	(*Round_Side)(nil),    // 81: fleetwave.v1.Round.Side
+	(Run_Home)(0),         // 7: fleetwave.v1.Run.Home
+	(CanaryRun_Result)(0), // 8: fleetwave.v1.CanaryRun.Result
+	(Incident_Kind)(0),    // 9: fleetwave.v1.Incident.Kind
+	(Proposal_State)(0),   // 10: fleetwave.v1.Proposal.State
+	(Round_Outcome)(0),    // 11: fleetwave.v1.Round.Outcome
+	(Hold_Reason)(0),      // 12: fleetwave.v1.Hold.Reason
+	(Hold_Guard)(0),       // 13: fleetwave.v1.Hold.Guard
+	(*Signed)(nil),        // 14: fleetwave.v1.Signed
+	(*Stamp)(nil),         // 15: fleetwave.v1.Stamp
+	(*Node)(nil),          // 16: fleetwave.v1.Node
+	(*Scope)(nil),         // 17: fleetwave.v1.Scope
+	(*Session)(nil),       // 18: fleetwave.v1.Session
+	(*MemberList)(nil),    // 19: fleetwave.v1.MemberList
+	(*SerialRange)(nil),   // 20: fleetwave.v1.SerialRange
+	(*Keys)(nil),          // 21: fleetwave.v1.Keys
+	(*Envelope)(nil),      // 22: fleetwave.v1.Envelope
+	(*Limits)(nil),        // 23: fleetwave.v1.Limits
+	(*WanLimit)(nil),      // 24: fleetwave.v1.WanLimit
+	(*Service)(nil),       // 25: fleetwave.v1.Service
+	(*RolloutStage)(nil),  // 26: fleetwave.v1.RolloutStage
+	(*Window)(nil),        // 27: fleetwave.v1.Window
+	(*Source)(nil),        // 28: fleetwave.v1.Source
+	(*Forge)(nil),         // 29: fleetwave.v1.Forge
+	(*Run)(nil),           // 30: fleetwave.v1.Run
+	(*Port)(nil),          // 31: fleetwave.v1.Port
+	(*Resources)(nil),     // 32: fleetwave.v1.Resources
+	(*Override)(nil),      // 33: fleetwave.v1.Override
+	(*SecretRef)(nil),     // 34: fleetwave.v1.SecretRef
+	(*Health)(nil),        // 35: fleetwave.v1.Health
+	(*Selector)(nil),      // 36: fleetwave.v1.Selector
+	(*Values)(nil),        // 37: fleetwave.v1.Values
+	(*Policy)(nil),        // 38: fleetwave.v1.Policy
+	(*Amount)(nil),        // 39: fleetwave.v1.Amount
+	(*IgnoreSilent)(nil),  // 40: fleetwave.v1.IgnoreSilent
+	(*Canaries)(nil),      // 41: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 42: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 43: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 44: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 45: fleetwave.v1.Comparison
+	(*Build)(nil),         // 46: fleetwave.v1.Build
+	(*Release)(nil),       // 47: fleetwave.v1.Release
+	(*Stage)(nil),         // 48: fleetwave.v1.Stage
+	(*Goal)(nil),          // 49: fleetwave.v1.Goal
+	(*Stops)(nil),         // 50: fleetwave.v1.Stops
+	(*Assignment)(nil),    // 51: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),  // 52: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),   // 53: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 54: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 55: fleetwave.v1.Wave
+	(*Ending)(nil),        // 56: fleetwave.v1.Ending
+	(*Incident)(nil),      // 57: fleetwave.v1.Incident
+	(*Notification)(nil),  // 58: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 59: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 60: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 61: fleetwave.v1.Revert
+	(*Proposal)(nil),      // 62: fleetwave.v1.Proposal
+	(*BuildResult)(nil),   // 63: fleetwave.v1.BuildResult
+	(*Commit)(nil),        // 64: fleetwave.v1.Commit
+	(*Tree)(nil),          // 65: fleetwave.v1.Tree
+	(*Trial)(nil),         // 66: fleetwave.v1.Trial
+	(*Round)(nil),         // 67: fleetwave.v1.Round
+	(*Hold)(nil),          // 68: fleetwave.v1.Hold
+	(*HoldOrder)(nil),     // 69: fleetwave.v1.HoldOrder
+	nil,                   // 70: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 71: fleetwave.v1.Scope.ServicesEntry
+	nil,                   // 72: fleetwave.v1.Run.EnvEntry
+	nil,                   // 73: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 74: fleetwave.v1.Run.PortsEntry
+	nil,                   // 75: fleetwave.v1.Override.EnvEntry
+	nil,                   // 76: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 77: fleetwave.v1.Health.HeadersEntry
+	nil,                   // 78: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 79: fleetwave.v1.Comparison.HeadersEntry
+	nil,                   // 80: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                   // 81: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Round_Side)(nil),    // 82: fleetwave.v1.Round.Side
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	69,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	16,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
-	17,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
+	70,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	17,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
+	18,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
 	0,   // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	70,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
-	15,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	22,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	20,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	15,  // 9: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
-	19,  // 10: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
-	14,  // 11: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	21,  // 12: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	23,  // 13: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	27,  // 14: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	29,  // 15: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	35,  // 16: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	37,  // 17: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	25,  // 18: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	35,  // 19: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	26,  // 20: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	71,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	16,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	23,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	21,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	16,  // 9: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
+	20,  // 10: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
+	15,  // 11: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	22,  // 12: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	24,  // 13: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	28,  // 14: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	30,  // 15: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	36,  // 16: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	38,  // 17: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	26,  // 18: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	36,  // 19: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	27,  // 20: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
 	3,   // 21: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	28,  // 22: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
-	71,  // 23: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	72,  // 24: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	32,  // 25: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	29,  // 22: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	72,  // 23: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	73,  // 24: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	33,  // 25: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
 	4,   // 26: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	34,  // 27: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	35,  // 27: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	5,   // 28: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	31,  // 29: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	32,  // 29: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
 	6,   // 30: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	73,  // 31: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	35,  // 32: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	74,  // 33: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	75,  // 34: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	76,  // 35: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	77,  // 36: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	44,  // 37: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	42,  // 38: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	40,  // 39: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	38,  // 40: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	38,  // 41: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	39,  // 42: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	38,  // 43: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	35,  // 44: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	14,  // 45: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	14,  // 46: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	14,  // 47: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	7,   // 48: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	78,  // 49: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	79,  // 50: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
-	14,  // 51: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	14,  // 52: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	14,  // 53: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	14,  // 54: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	29,  // 55: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	35,  // 56: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	50,  // 57: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	46,  // 58: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	46,  // 59: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	80,  // 60: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	47,  // 61: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	29,  // 62: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	42,  // 63: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	49,  // 64: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	37,  // 65: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	46,  // 66: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	46,  // 67: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	47,  // 68: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	51,  // 69: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	46,  // 70: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	46,  // 71: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	46,  // 72: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	46,  // 73: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	37,  // 74: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	14,  // 75: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	54,  // 76: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	55,  // 77: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	59,  // 78: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	14,  // 79: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	14,  // 80: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 81: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 82: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	14,  // 83: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	14,  // 84: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	58,  // 85: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	8,   // 86: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	14,  // 87: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	14,  // 88: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	53,  // 89: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	41,  // 90: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	63,  // 91: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	63,  // 92: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	56,  // 93: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	14,  // 94: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	14,  // 95: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	14,  // 96: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	61,  // 97: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	9,   // 98: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	14,  // 99: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	14,  // 100: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	14,  // 101: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	14,  // 102: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	60,  // 103: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	62,  // 104: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	63,  // 105: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	14,  // 106: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	41,  // 107: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	65,  // 108: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	67,  // 109: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	68,  // 110: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	62,  // 111: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	14,  // 112: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	14,  // 113: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	14,  // 114: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	66,  // 115: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	66,  // 116: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	66,  // 117: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	81,  // 118: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	81,  // 119: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	14,  // 120: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	14,  // 121: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	14,  // 122: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	10,  // 123: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	11,  // 124: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	12,  // 125: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	14,  // 126: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 127: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	33,  // 128: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	30,  // 129: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	33,  // 130: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	36,  // 131: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	64,  // 132: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	7,   // 133: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	134, // [134:134] is the sub-list for method output_type
-	134, // [134:134] is the sub-list for method input_type
-	134, // [134:134] is the sub-list for extension type_name
-	134, // [134:134] is the sub-list for extension extendee
-	0,   // [0:134] is the sub-list for field type_name
+	74,  // 31: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	7,   // 32: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
+	36,  // 33: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	75,  // 34: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	76,  // 35: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	77,  // 36: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	78,  // 37: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	45,  // 38: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	43,  // 39: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	41,  // 40: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	39,  // 41: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	39,  // 42: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	40,  // 43: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	39,  // 44: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	36,  // 45: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	15,  // 46: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	15,  // 47: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	15,  // 48: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	8,   // 49: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	79,  // 50: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	80,  // 51: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	15,  // 52: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	15,  // 53: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	15,  // 54: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	15,  // 55: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	30,  // 56: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	36,  // 57: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	51,  // 58: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	47,  // 59: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	47,  // 60: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	81,  // 61: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	48,  // 62: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	30,  // 63: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	43,  // 64: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	50,  // 65: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	38,  // 66: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	47,  // 67: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	47,  // 68: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	48,  // 69: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	52,  // 70: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	47,  // 71: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	47,  // 72: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	47,  // 73: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	47,  // 74: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	38,  // 75: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	15,  // 76: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	55,  // 77: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	56,  // 78: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	60,  // 79: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	15,  // 80: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	15,  // 81: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 82: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 83: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	15,  // 84: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	15,  // 85: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	59,  // 86: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	9,   // 87: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	15,  // 88: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	15,  // 89: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	54,  // 90: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	42,  // 91: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	64,  // 92: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	64,  // 93: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	57,  // 94: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	15,  // 95: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	15,  // 96: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	15,  // 97: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	62,  // 98: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	10,  // 99: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	15,  // 100: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 101: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	15,  // 102: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	15,  // 103: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	61,  // 104: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	63,  // 105: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	64,  // 106: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	15,  // 107: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	42,  // 108: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	66,  // 109: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	68,  // 110: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	69,  // 111: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	63,  // 112: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	15,  // 113: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	15,  // 114: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	15,  // 115: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	67,  // 116: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	67,  // 117: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	67,  // 118: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	82,  // 119: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	82,  // 120: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	15,  // 121: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	15,  // 122: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	15,  // 123: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	11,  // 124: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	12,  // 125: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	13,  // 126: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	15,  // 127: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 128: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	34,  // 129: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	31,  // 130: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	34,  // 131: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	37,  // 132: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	65,  // 133: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	8,   // 134: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	135, // [135:135] is the sub-list for method output_type
+	135, // [135:135] is the sub-list for method input_type
+	135, // [135:135] is the sub-list for extension type_name
+	135, // [135:135] is the sub-list for extension extendee
+	0,   // [0:135] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -8073,7 +8166,7 @@ func file_fleet_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
-			NumEnums:      13,
+			NumEnums:      14,
 			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   0,

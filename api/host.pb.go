@@ -190,7 +190,7 @@ func (x Record_Fallback) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Record_Fallback.Descriptor instead.
 func (Record_Fallback) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{18, 0}
+	return file_host_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type GoalRequest struct {
@@ -912,8 +912,12 @@ type StartProgram struct {
 	VolumesDir string `protobuf:"bytes,620,opt,name=volumes_dir,json=volumesDir,proto3" json:"volumes_dir,omitempty"`
 	// The file that says as which user the last program on data_dir ran. It is set if the agent has found that folder to be this service's.
 	DataUserFile string `protobuf:"bytes,700,opt,name=data_user_file,json=dataUserFile,proto3" json:"data_user_file,omitempty"`
-	// The home of the service's own user. If it is empty, that is in users_dir.
+	// The lasting home, if home is data or is unspecified. In the second case it may be empty, and is then in users_dir.
 	HomeDir string `protobuf:"bytes,701,opt,name=home_dir,json=homeDir,proto3" json:"home_dir,omitempty"`
+	// Unspecified stands for the home that version 0.4.0 gave: one that lasts and can be written to, with nothing said about its files.
+	Home Run_Home `protobuf:"varint,8100,opt,name=home,proto3,enum=fleetwave.v1.Run_Home" json:"home,omitempty"`
+	// For a home that is data: as data_user_file. It is empty if the home is that of one of the machine's users, which is never handed over.
+	HomeUserFile string `protobuf:"bytes,8101,opt,name=home_user_file,json=homeUserFile,proto3" json:"home_user_file,omitempty"`
 	// The release has yet to succeed.
 	Candidate     bool `protobuf:"varint,640,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1059,6 +1063,20 @@ func (x *StartProgram) GetDataUserFile() string {
 func (x *StartProgram) GetHomeDir() string {
 	if x != nil {
 		return x.HomeDir
+	}
+	return ""
+}
+
+func (x *StartProgram) GetHome() Run_Home {
+	if x != nil {
+		return x.Home
+	}
+	return Run_HOME_UNSPECIFIED
+}
+
+func (x *StartProgram) GetHomeUserFile() string {
+	if x != nil {
+		return x.HomeUserFile
 	}
 	return ""
 }
@@ -1261,9 +1279,11 @@ type SupervisorState struct {
 	// In the last day, a program was killed here because it had not exited by the end of its drain.
 	HasKilled bool `protobuf:"varint,620,opt,name=has_killed,json=hasKilled,proto3" json:"has_killed,omitempty"`
 	// It obeys SetDrain, and counts the files of a home as data. One of an earlier version may kill a program that is saving.
-	WaitsForData  bool `protobuf:"varint,700,opt,name=waits_for_data,json=waitsForData,proto3" json:"waits_for_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitsForData bool `protobuf:"varint,700,opt,name=waits_for_data,json=waitsForData,proto3" json:"waits_for_data,omitempty"`
+	// In the last day, a program has exited with an error here after its stop signal.
+	HasFailedToStop bool `protobuf:"varint,8100,opt,name=has_failed_to_stop,json=hasFailedToStop,proto3" json:"has_failed_to_stop,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SupervisorState) Reset() {
@@ -1370,6 +1390,13 @@ func (x *SupervisorState) GetHasKilled() bool {
 func (x *SupervisorState) GetWaitsForData() bool {
 	if x != nil {
 		return x.WaitsForData
+	}
+	return false
+}
+
+func (x *SupervisorState) GetHasFailedToStop() bool {
+	if x != nil {
+		return x.HasFailedToStop
 	}
 	return false
 }
@@ -1491,10 +1518,12 @@ type Program struct {
 	NewerDrain *Drain `protobuf:"bytes,700,opt,name=newer_drain,json=newerDrain,proto3" json:"newer_drain,omitempty"`
 	// With run.stop_signal_to: main, its other processes have yet to be sent the signal.
 	OthersAwaitSignal bool `protobuf:"varint,701,opt,name=others_await_signal,json=othersAwaitSignal,proto3" json:"others_await_signal,omitempty"`
-	// It is being stopped, and its home has files, which count as data.
+	// Its home is data.
 	HomeInUse bool `protobuf:"varint,702,opt,name=home_in_use,json=homeInUse,proto3" json:"home_in_use,omitempty"`
 	// It was started as a candidate, and has not been accepted since.
-	Candidate     bool `protobuf:"varint,703,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	Candidate bool `protobuf:"varint,703,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	// As in the order that started it. A supervisor of version 0.4.0 leaves it unspecified, and gives that kind of home.
+	Home          Run_Home `protobuf:"varint,8100,opt,name=home,proto3,enum=fleetwave.v1.Run_Home" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1705,6 +1734,13 @@ func (x *Program) GetCandidate() bool {
 	return false
 }
 
+func (x *Program) GetHome() Run_Home {
+	if x != nil {
+		return x.Home
+	}
+	return Run_HOME_UNSPECIFIED
+}
+
 // What an agent keeps on disk about one service.
 type HostMemory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1718,7 +1754,9 @@ type HostMemory struct {
 	// The host has started a program for this service, and so has once had a permit.
 	HasStarted bool `protobuf:"varint,5,opt,name=has_started,json=hasStarted,proto3" json:"has_started,omitempty"`
 	// Set on a memory that an agent has found at its start, and that may not survive a power cut. It is never written to the disk.
-	Unsaved       bool `protobuf:"varint,6,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	Unsaved bool `protobuf:"varint,6,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	// Absent in a memory that version 0.4.0 wrote.
+	FormerHome    *FormerHome `protobuf:"bytes,8100,opt,name=former_home,json=formerHome,proto3" json:"former_home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1795,6 +1833,77 @@ func (x *HostMemory) GetUnsaved() bool {
 	return false
 }
 
+func (x *HostMemory) GetFormerHome() *FormerHome {
+	if x != nil {
+		return x.FormerHome
+	}
+	return nil
+}
+
+// What a host knows of the home that programs were given before files could state run.home.
+type FormerHome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Releases with this sequence or a lower one were rolled out then, and keep that kind of home.
+	Through uint64 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	// The run.user of the last program that had it.
+	User string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	// A program may have written to it since it was last looked into.
+	Unseen        bool `protobuf:"varint,3,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerHome) Reset() {
+	*x = FormerHome{}
+	mi := &file_host_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerHome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerHome) ProtoMessage() {}
+
+func (x *FormerHome) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerHome.ProtoReflect.Descriptor instead.
+func (*FormerHome) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FormerHome) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *FormerHome) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *FormerHome) GetUnseen() bool {
+	if x != nil {
+		return x.Unseen
+	}
+	return false
+}
+
 // How one rollout's release has fared on a host.
 type Record struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1834,7 +1943,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_host_proto_msgTypes[18]
+	mi := &file_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1955,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[18]
+	mi := &file_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1968,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{18}
+	return file_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Record) GetRollout() string {
@@ -2036,7 +2145,7 @@ const file_host_proto_rawDesc = "" +
 	"\x11settings_revision\x18\x03 \x01(\x04R\x10settingsRevision\"F\n" +
 	"\aMakeWay\x12\x13\n" +
 	"\x05by_ns\x18\x01 \x01(\x03R\x04byNs\x12&\n" +
-	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xf8\x05\n" +
+	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xcc\x06\n" +
 	"\fStartProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x13\n" +
@@ -2054,7 +2163,9 @@ const file_host_proto_rawDesc = "" +
 	"\vvolumes_dir\x18\xec\x04 \x01(\tB\x02\x18\x01R\n" +
 	"volumesDir\x12%\n" +
 	"\x0edata_user_file\x18\xbc\x05 \x01(\tR\fdataUserFile\x12\x1a\n" +
-	"\bhome_dir\x18\xbd\x05 \x01(\tR\ahomeDir\x12\x1d\n" +
+	"\bhome_dir\x18\xbd\x05 \x01(\tR\ahomeDir\x12+\n" +
+	"\x04home\x18\xa4? \x01(\x0e2\x16.fleetwave.v1.Run.HomeR\x04home\x12%\n" +
+	"\x0ehome_user_file\x18\xa5? \x01(\tR\fhomeUserFile\x12\x1d\n" +
 	"\tcandidate\x18\x80\x05 \x01(\bR\tcandidate\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2071,7 +2182,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
-	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\x96\x03\n" +
+	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xc4\x03\n" +
 	"\x0fSupervisorState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x13\n" +
@@ -2086,13 +2197,14 @@ const file_host_proto_rawDesc = "" +
 	"ownSockets\x12\x1e\n" +
 	"\n" +
 	"has_killed\x18\xec\x04 \x01(\bR\thasKilled\x12%\n" +
-	"\x0ewaits_for_data\x18\xbc\x05 \x01(\bR\fwaitsForData\"\xc8\x01\n" +
+	"\x0ewaits_for_data\x18\xbc\x05 \x01(\bR\fwaitsForData\x12,\n" +
+	"\x12has_failed_to_stop\x18\xa4? \x01(\bR\x0fhasFailedToStop\"\xc8\x01\n" +
 	"\x0eReleaseTraffic\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xb5\b\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xe2\b\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -2122,7 +2234,8 @@ const file_host_proto_rawDesc = "" +
 	"newerDrain\x12/\n" +
 	"\x13others_await_signal\x18\xbd\x05 \x01(\bR\x11othersAwaitSignal\x12\x1f\n" +
 	"\vhome_in_use\x18\xbe\x05 \x01(\bR\thomeInUse\x12\x1d\n" +
-	"\tcandidate\x18\xbf\x05 \x01(\bR\tcandidate\"{\n" +
+	"\tcandidate\x18\xbf\x05 \x01(\bR\tcandidate\x12+\n" +
+	"\x04home\x18\xa4? \x01(\x0e2\x16.fleetwave.v1.Run.HomeR\x04home\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +
@@ -2136,7 +2249,7 @@ const file_host_proto_rawDesc = "" +
 	"\x11FAULT_NEVER_READY\x10\x02\x12\x13\n" +
 	"\x0fFAULT_UNHEALTHY\x10\x03\x12\x0e\n" +
 	"\n" +
-	"FAULT_HOST\x10\x04\"\xe4\x01\n" +
+	"FAULT_HOST\x10\x04\"\xa0\x02\n" +
 	"\n" +
 	"HostMemory\x12(\n" +
 	"\x04goal\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04goal\x12)\n" +
@@ -2145,7 +2258,14 @@ const file_host_proto_rawDesc = "" +
 	"\x06judged\x18\x04 \x03(\x04R\x06judged\x12\x1f\n" +
 	"\vhas_started\x18\x05 \x01(\bR\n" +
 	"hasStarted\x12\x18\n" +
-	"\aunsaved\x18\x06 \x01(\bR\aunsaved\"\x97\x05\n" +
+	"\aunsaved\x18\x06 \x01(\bR\aunsaved\x12:\n" +
+	"\vformer_home\x18\xa4? \x01(\v2\x18.fleetwave.v1.FormerHomeR\n" +
+	"formerHome\"R\n" +
+	"\n" +
+	"FormerHome\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
+	"\x06unseen\x18\x03 \x01(\bR\x06unseen\"\x97\x05\n" +
 	"\x06Record\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x16\n" +
@@ -2193,7 +2313,7 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_host_proto_goTypes = []any{
 	(Program_Phase)(0),         // 0: fleetwave.v1.Program.Phase
 	(Program_Fault)(0),         // 1: fleetwave.v1.Program.Fault
@@ -2216,16 +2336,18 @@ var file_host_proto_goTypes = []any{
 	(*ReleaseTraffic)(nil),     // 18: fleetwave.v1.ReleaseTraffic
 	(*Program)(nil),            // 19: fleetwave.v1.Program
 	(*HostMemory)(nil),         // 20: fleetwave.v1.HostMemory
-	(*Record)(nil),             // 21: fleetwave.v1.Record
-	nil,                        // 22: fleetwave.v1.Containment.UnenforceableLimitsEntry
-	nil,                        // 23: fleetwave.v1.StartProgram.EnvEntry
-	nil,                        // 24: fleetwave.v1.StartProgram.PortListensEntry
-	(*Release)(nil),            // 25: fleetwave.v1.Release
-	(*RequestCounts)(nil),      // 26: fleetwave.v1.RequestCounts
-	(*Signed)(nil),             // 27: fleetwave.v1.Signed
+	(*FormerHome)(nil),         // 21: fleetwave.v1.FormerHome
+	(*Record)(nil),             // 22: fleetwave.v1.Record
+	nil,                        // 23: fleetwave.v1.Containment.UnenforceableLimitsEntry
+	nil,                        // 24: fleetwave.v1.StartProgram.EnvEntry
+	nil,                        // 25: fleetwave.v1.StartProgram.PortListensEntry
+	(*Release)(nil),            // 26: fleetwave.v1.Release
+	(Run_Home)(0),              // 27: fleetwave.v1.Run.Home
+	(*RequestCounts)(nil),      // 28: fleetwave.v1.RequestCounts
+	(*Signed)(nil),             // 29: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
-	22, // 0: fleetwave.v1.Containment.unenforceable_limits:type_name -> fleetwave.v1.Containment.UnenforceableLimitsEntry
+	23, // 0: fleetwave.v1.Containment.unenforceable_limits:type_name -> fleetwave.v1.Containment.UnenforceableLimitsEntry
 	7,  // 1: fleetwave.v1.ProgramLogRequest.after:type_name -> fleetwave.v1.LogPosition
 	7,  // 2: fleetwave.v1.ProgramLog.end:type_name -> fleetwave.v1.LogPosition
 	13, // 3: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
@@ -2234,33 +2356,36 @@ var file_host_proto_depIdxs = []int32{
 	10, // 6: fleetwave.v1.SupervisorOrder.set_drain:type_name -> fleetwave.v1.SetDrain
 	12, // 7: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
 	11, // 8: fleetwave.v1.SetDrain.drain:type_name -> fleetwave.v1.Drain
-	25, // 9: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
-	23, // 10: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
+	26, // 9: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	24, // 10: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
 	14, // 11: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
-	24, // 12: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
-	19, // 13: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
-	18, // 14: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
-	26, // 15: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	26, // 16: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
-	25, // 17: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
-	0,  // 18: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
-	1,  // 19: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
-	11, // 20: fleetwave.v1.Program.newer_drain:type_name -> fleetwave.v1.Drain
-	27, // 21: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	25, // 22: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
-	21, // 23: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
-	2,  // 24: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
-	6,  // 25: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	4,  // 26: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
-	3,  // 27: fleetwave.v1.Goals.GetGoal:input_type -> fleetwave.v1.GoalRequest
-	8,  // 28: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	5,  // 29: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
-	27, // 30: fleetwave.v1.Goals.GetGoal:output_type -> fleetwave.v1.Signed
-	28, // [28:31] is the sub-list for method output_type
-	25, // [25:28] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	25, // 12: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
+	27, // 13: fleetwave.v1.StartProgram.home:type_name -> fleetwave.v1.Run.Home
+	19, // 14: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
+	18, // 15: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
+	28, // 16: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	28, // 17: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
+	26, // 18: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	0,  // 19: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
+	1,  // 20: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
+	11, // 21: fleetwave.v1.Program.newer_drain:type_name -> fleetwave.v1.Drain
+	27, // 22: fleetwave.v1.Program.home:type_name -> fleetwave.v1.Run.Home
+	29, // 23: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	26, // 24: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	22, // 25: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
+	21, // 26: fleetwave.v1.HostMemory.former_home:type_name -> fleetwave.v1.FormerHome
+	2,  // 27: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
+	6,  // 28: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	4,  // 29: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
+	3,  // 30: fleetwave.v1.Goals.GetGoal:input_type -> fleetwave.v1.GoalRequest
+	8,  // 31: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	5,  // 32: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
+	29, // 33: fleetwave.v1.Goals.GetGoal:output_type -> fleetwave.v1.Signed
+	31, // [31:34] is the sub-list for method output_type
+	28, // [28:31] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -2286,7 +2411,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -78,6 +78,10 @@ const (
 	Fact_KIND_DRAINING Fact_Kind = 622
 	// The subject is the stable release: it has failed to start beside a healthy program that was rolled back, which goes on serving.
 	Fact_KIND_KEEPS_ROLLED_BACK Fact_Kind = 640
+	// There is no subject. The service's home is data on this host, and the goal does not say so.
+	Fact_KIND_KEEPS_HOME Fact_Kind = 8100
+	// There is no subject. In the last day, a program has exited with an error here after its stop signal.
+	Fact_KIND_FAILED_TO_STOP Fact_Kind = 8101
 	// These are about the host, and not about a service. The subject is a processor, by Go's name for it, or a version of Fleetwave.
 	Fact_KIND_PROCESSOR          Fact_Kind = 30
 	Fact_KIND_AGENT_VERSION      Fact_Kind = 31
@@ -89,35 +93,37 @@ const (
 // Enum value maps for Fact_Kind.
 var (
 	Fact_Kind_name = map[int32]string{
-		0:   "KIND_UNSPECIFIED",
-		1:   "KIND_HOLDS",
-		2:   "KIND_SERVES",
-		3:   "KIND_HEALTHY",
-		4:   "KIND_STARTED",
-		5:   "KIND_FAILED",
-		6:   "KIND_GAVE_UP",
-		7:   "KIND_KEEPS_FAILING",
-		8:   "KIND_FAILURES",
-		9:   "KIND_FALLBACK_STARTS",
-		10:  "KIND_FALLBACK_FAILS",
-		11:  "KIND_BLOCKED",
-		12:  "KIND_CANNOT_TELL",
-		13:  "KIND_FAILED_TWICE",
-		14:  "KIND_ON_PROBATION",
-		15:  "KIND_WELL_WITHOUT_TRAFFIC",
-		16:  "KIND_FAILS_ALONE",
-		17:  "KIND_WENT_DOWN_TWICE",
-		18:  "KIND_PREPARING",
-		19:  "KIND_LEFT_BEHIND",
-		20:  "KIND_UNCHECKED",
-		620: "KIND_KILLED",
-		621: "KIND_AWAITS_EXIT",
-		622: "KIND_DRAINING",
-		640: "KIND_KEEPS_ROLLED_BACK",
-		30:  "KIND_PROCESSOR",
-		31:  "KIND_AGENT_VERSION",
-		32:  "KIND_SUPERVISOR_VERSION",
-		600: "KIND_CLONED",
+		0:    "KIND_UNSPECIFIED",
+		1:    "KIND_HOLDS",
+		2:    "KIND_SERVES",
+		3:    "KIND_HEALTHY",
+		4:    "KIND_STARTED",
+		5:    "KIND_FAILED",
+		6:    "KIND_GAVE_UP",
+		7:    "KIND_KEEPS_FAILING",
+		8:    "KIND_FAILURES",
+		9:    "KIND_FALLBACK_STARTS",
+		10:   "KIND_FALLBACK_FAILS",
+		11:   "KIND_BLOCKED",
+		12:   "KIND_CANNOT_TELL",
+		13:   "KIND_FAILED_TWICE",
+		14:   "KIND_ON_PROBATION",
+		15:   "KIND_WELL_WITHOUT_TRAFFIC",
+		16:   "KIND_FAILS_ALONE",
+		17:   "KIND_WENT_DOWN_TWICE",
+		18:   "KIND_PREPARING",
+		19:   "KIND_LEFT_BEHIND",
+		20:   "KIND_UNCHECKED",
+		620:  "KIND_KILLED",
+		621:  "KIND_AWAITS_EXIT",
+		622:  "KIND_DRAINING",
+		640:  "KIND_KEEPS_ROLLED_BACK",
+		8100: "KIND_KEEPS_HOME",
+		8101: "KIND_FAILED_TO_STOP",
+		30:   "KIND_PROCESSOR",
+		31:   "KIND_AGENT_VERSION",
+		32:   "KIND_SUPERVISOR_VERSION",
+		600:  "KIND_CLONED",
 	}
 	Fact_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":          0,
@@ -145,6 +151,8 @@ var (
 		"KIND_AWAITS_EXIT":          621,
 		"KIND_DRAINING":             622,
 		"KIND_KEEPS_ROLLED_BACK":    640,
+		"KIND_KEEPS_HOME":           8100,
+		"KIND_FAILED_TO_STOP":       8101,
 		"KIND_PROCESSOR":            30,
 		"KIND_AGENT_VERSION":        31,
 		"KIND_SUPERVISOR_VERSION":   32,
@@ -2495,11 +2503,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xe4\x05\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\x94\x06\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xfe\x04\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xae\x05\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2527,7 +2535,9 @@ const file_link_proto_rawDesc = "" +
 	"\vKIND_KILLED\x10\xec\x04\x12\x15\n" +
 	"\x10KIND_AWAITS_EXIT\x10\xed\x04\x12\x12\n" +
 	"\rKIND_DRAINING\x10\xee\x04\x12\x1b\n" +
-	"\x16KIND_KEEPS_ROLLED_BACK\x10\x80\x05\x12\x12\n" +
+	"\x16KIND_KEEPS_ROLLED_BACK\x10\x80\x05\x12\x14\n" +
+	"\x0fKIND_KEEPS_HOME\x10\xa4?\x12\x18\n" +
+	"\x13KIND_FAILED_TO_STOP\x10\xa5?\x12\x12\n" +
 	"\x0eKIND_PROCESSOR\x10\x1e\x12\x16\n" +
 	"\x12KIND_AGENT_VERSION\x10\x1f\x12\x1b\n" +
 	"\x17KIND_SUPERVISOR_VERSION\x10 \x12\x10\n" +

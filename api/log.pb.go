@@ -109,6 +109,7 @@ type Command struct {
 	KeepOthersChanges bool    `protobuf:"varint,680,opt,name=keep_others_changes,json=keepOthersChanges,proto3" json:"keep_others_changes,omitempty"`
 	IfFileVersion     *uint32 `protobuf:"varint,681,opt,name=if_file_version,json=ifFileVersion,proto3,oneof" json:"if_file_version,omitempty"`
 	GroupDigest       []byte  `protobuf:"bytes,9100,opt,name=group_digest,json=groupDigest,proto3" json:"group_digest,omitempty"`
+	AbandonData       bool    `protobuf:"varint,8100,opt,name=abandon_data,json=abandonData,proto3" json:"abandon_data,omitempty"`
 	// What the leader adds to the order's receipt.
 	Receipt *OrderReceipt `protobuf:"bytes,9101,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// With keep: the goal in that request, with its signature checked.
@@ -195,6 +196,7 @@ type Command struct {
 	//	*Command_BranchRead
 	//	*Command_NoteBadFindings
 	//	*Command_NameOldRelease
+	//	*Command_KeepHome
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -348,6 +350,13 @@ func (x *Command) GetGroupDigest() []byte {
 		return x.GroupDigest
 	}
 	return nil
+}
+
+func (x *Command) GetAbandonData() bool {
+	if x != nil {
+		return x.AbandonData
+	}
+	return false
 }
 
 func (x *Command) GetReceipt() *OrderReceipt {
@@ -1014,6 +1023,15 @@ func (x *Command) GetNameOldRelease() *NameOldRelease {
 	return nil
 }
 
+func (x *Command) GetKeepHome() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_KeepHome); ok {
+			return x.KeepHome
+		}
+	}
+	return ""
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1300,6 +1318,11 @@ type Command_NameOldRelease struct {
 	NameOldRelease *NameOldRelease `protobuf:"bytes,176,opt,name=name_old_release,json=nameOldRelease,proto3,oneof"`
 }
 
+type Command_KeepHome struct {
+	// The name of a host that keeps files in the service's home.
+	KeepHome string `protobuf:"bytes,8101,opt,name=keep_home,json=keepHome,proto3,oneof"`
+}
+
 func (*Command_BeginTerm) isCommand_Kind() {}
 
 func (*Command_MergeMemberList) isCommand_Kind() {}
@@ -1431,6 +1454,8 @@ func (*Command_BranchRead) isCommand_Kind() {}
 func (*Command_NoteBadFindings) isCommand_Kind() {}
 
 func (*Command_NameOldRelease) isCommand_Kind() {}
+
+func (*Command_KeepHome) isCommand_Kind() {}
 
 // A leader's first command.
 type BeginTerm struct {
@@ -3291,8 +3316,12 @@ type ServiceRecord struct {
 	// The fleet times of operators' latest orders to freeze the service, and to pause one of its rollouts.
 	FreezeOrderedMs int64 `protobuf:"varint,5801,opt,name=freeze_ordered_ms,json=freezeOrderedMs,proto3" json:"freeze_ordered_ms,omitempty"`
 	PauseOrderedMs  int64 `protobuf:"varint,5802,opt,name=pause_ordered_ms,json=pauseOrderedMs,proto3" json:"pause_ordered_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The goal's field of that name.
+	DataHomeThrough uint64 `protobuf:"varint,8100,opt,name=data_home_through,json=dataHomeThrough,proto3" json:"data_home_through,omitempty"`
+	// The run.data and the writable mounts with which hosts have served. It has no other settings.
+	DataFolders   *Run `protobuf:"bytes,8101,opt,name=data_folders,json=dataFolders,proto3" json:"data_folders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -3757,6 +3786,20 @@ func (x *ServiceRecord) GetPauseOrderedMs() int64 {
 		return x.PauseOrderedMs
 	}
 	return 0
+}
+
+func (x *ServiceRecord) GetDataHomeThrough() uint64 {
+	if x != nil {
+		return x.DataHomeThrough
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetDataFolders() *Run {
+	if x != nil {
+		return x.DataFolders
+	}
+	return nil
 }
 
 // A Loss says that an operator has restored the controllers or overruled their wait, and has yet to say what a service's hosts are to run.
@@ -5579,7 +5622,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xff%\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xc3&\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -5598,7 +5641,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05retry\x18\t \x01(\bR\x05retry\x12/\n" +
 	"\x13keep_others_changes\x18\xa8\x05 \x01(\bR\x11keepOthersChanges\x12,\n" +
 	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x01R\rifFileVersion\x88\x01\x01\x12\"\n" +
-	"\fgroup_digest\x18\x8cG \x01(\fR\vgroupDigest\x125\n" +
+	"\fgroup_digest\x18\x8cG \x01(\fR\vgroupDigest\x12\"\n" +
+	"\fabandon_data\x18\xa4? \x01(\bR\vabandonData\x125\n" +
 	"\areceipt\x18\x8dG \x01(\v2\x1a.fleetwave.v1.OrderReceiptR\areceipt\x120\n" +
 	"\tlast_goal\x18\xc5\x04 \x01(\v2\x12.fleetwave.v1.GoalR\blastGoal\x12\x1d\n" +
 	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x12%\n" +
@@ -5689,7 +5733,8 @@ const file_log_proto_rawDesc = "" +
 	"\vbranch_read\x18\xae\x01 \x01(\v2\x12.fleetwave.v1.DoneH\x00R\n" +
 	"branchRead\x12H\n" +
 	"\x11note_bad_findings\x18\x9c1 \x01(\v2\x19.fleetwave.v1.BadFindingsH\x00R\x0fnoteBadFindings\x12I\n" +
-	"\x10name_old_release\x18\xb0\x01 \x01(\v2\x1c.fleetwave.v1.NameOldReleaseH\x00R\x0enameOldReleaseB\x06\n" +
+	"\x10name_old_release\x18\xb0\x01 \x01(\v2\x1c.fleetwave.v1.NameOldReleaseH\x00R\x0enameOldRelease\x12\x1e\n" +
+	"\tkeep_home\x18\xa5? \x01(\tH\x00R\bkeepHomeB\x06\n" +
 	"\x04kindB\x12\n" +
 	"\x10_if_file_version\"\xb3\x03\n" +
 	"\tBeginTerm\x12!\n" +
@@ -5881,7 +5926,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xce\x16\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xb2\x17\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x122\n" +
 	"\bunshared\x18\x99C \x01(\v2\x15.fleetwave.v1.ReleaseR\bunshared\x12)\n" +
@@ -5953,7 +5998,9 @@ const file_log_proto_rawDesc = "" +
 	"\ffile_changes\x18\xa9\x05 \x03(\v2\x18.fleetwave.v1.FileChangeR\vfileChanges\x127\n" +
 	"\x17despite_freeze_sequence\x18\xa8- \x01(\x04R\x15despiteFreezeSequence\x12+\n" +
 	"\x11freeze_ordered_ms\x18\xa9- \x01(\x03R\x0ffreezeOrderedMs\x12)\n" +
-	"\x10pause_ordered_ms\x18\xaa- \x01(\x03R\x0epauseOrderedMs\x1a<\n" +
+	"\x10pause_ordered_ms\x18\xaa- \x01(\x03R\x0epauseOrderedMs\x12+\n" +
+	"\x11data_home_through\x18\xa4? \x01(\x04R\x0fdataHomeThrough\x125\n" +
+	"\fdata_folders\x18\xa5? \x01(\v2\x11.fleetwave.v1.RunR\vdataFolders\x1a<\n" +
 	"\x0eGaveWayMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbb\x01\n" +
@@ -6335,36 +6382,37 @@ var file_log_proto_depIdxs = []int32{
 	25,  // 119: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
 	25,  // 120: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
 	37,  // 121: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	60,  // 122: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	86,  // 123: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	92,  // 124: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	63,  // 125: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	93,  // 126: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	48,  // 127: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	92,  // 128: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	86,  // 129: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 130: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	86,  // 131: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	86,  // 132: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	49,  // 133: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	90,  // 134: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	91,  // 135: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	89,  // 136: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	89,  // 137: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	81,  // 138: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	49,  // 139: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	94,  // 140: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	51,  // 141: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	95,  // 142: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	89,  // 143: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	96,  // 144: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	90,  // 145: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	86,  // 146: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	147, // [147:147] is the sub-list for method output_type
-	147, // [147:147] is the sub-list for method input_type
-	147, // [147:147] is the sub-list for extension type_name
-	147, // [147:147] is the sub-list for extension extendee
-	0,   // [0:147] is the sub-list for field type_name
+	82,  // 122: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	60,  // 123: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	86,  // 124: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	92,  // 125: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	63,  // 126: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	93,  // 127: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	48,  // 128: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	92,  // 129: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	86,  // 130: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 131: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	86,  // 132: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	86,  // 133: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	49,  // 134: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	90,  // 135: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	91,  // 136: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	89,  // 137: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	89,  // 138: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	81,  // 139: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	49,  // 140: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	94,  // 141: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	51,  // 142: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	95,  // 143: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	89,  // 144: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	96,  // 145: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	90,  // 146: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	86,  // 147: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	148, // [148:148] is the sub-list for method output_type
+	148, // [148:148] is the sub-list for method input_type
+	148, // [148:148] is the sub-list for extension type_name
+	148, // [148:148] is the sub-list for extension extendee
+	0,   // [0:148] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6442,6 +6490,7 @@ func file_log_proto_init() {
 		(*Command_BranchRead)(nil),
 		(*Command_NoteBadFindings)(nil),
 		(*Command_NameOldRelease)(nil),
+		(*Command_KeepHome)(nil),
 	}
 	file_log_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
