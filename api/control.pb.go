@@ -1264,8 +1264,12 @@ type GetServiceResponse struct {
 	RolledBackCommits []string `protobuf:"bytes,590,rep,name=rolled_back_commits,json=rolledBackCommits,proto3" json:"rolled_back_commits,omitempty"`
 	// A builder has just tried to read the branch, and failed.
 	BranchUnreadable bool `protobuf:"varint,6400,opt,name=branch_unreadable,json=branchUnreadable,proto3" json:"branch_unreadable,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// While the branch is no plain fast-forward from head: the latest tips that builders have seen in its place, oldest first.
+	WaitingTips []string `protobuf:"bytes,8600,rep,name=waiting_tips,json=waitingTips,proto3" json:"waiting_tips,omitempty"`
+	// The one of those that an operator has accepted, until builders have followed it.
+	AcceptedTip   string `protobuf:"bytes,8601,opt,name=accepted_tip,json=acceptedTip,proto3" json:"accepted_tip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetServiceResponse) Reset() {
@@ -1443,6 +1447,20 @@ func (x *GetServiceResponse) GetBranchUnreadable() bool {
 		return x.BranchUnreadable
 	}
 	return false
+}
+
+func (x *GetServiceResponse) GetWaitingTips() []string {
+	if x != nil {
+		return x.WaitingTips
+	}
+	return nil
+}
+
+func (x *GetServiceResponse) GetAcceptedTip() string {
+	if x != nil {
+		return x.AcceptedTip
+	}
+	return ""
 }
 
 type BarredBuild struct {
@@ -1886,7 +1904,9 @@ type RegisterBuildRequest struct {
 	// the padding, as Go marshals it. A role that is limited to some services always needs it.
 	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Deprecated: Marked as deprecated in control.proto.
-	Unproven      bool `protobuf:"varint,9,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	Unproven bool `protobuf:"varint,9,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	// Set by a builder: what the build was made from.
+	Tree          *Tree `protobuf:"bytes,8600,opt,name=tree,proto3" json:"tree,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1976,6 +1996,13 @@ func (x *RegisterBuildRequest) GetUnproven() bool {
 		return x.Unproven
 	}
 	return false
+}
+
+func (x *RegisterBuildRequest) GetTree() *Tree {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
 }
 
 type RegisterBuildResponse struct {
@@ -7487,8 +7514,10 @@ type ObserveCommitsRequest struct {
 	Fork      string `protobuf:"bytes,5,opt,name=fork,proto3" json:"fork,omitempty"`
 	// The branch has further commits, which did not fit into this request.
 	Partial bool `protobuf:"varint,760,opt,name=partial,proto3" json:"partial,omitempty"`
-	// There are no commits to report: the repository shows a tip that lacks `after`, and a replica may be behind.
+	// There are no commits to report: the repository shows a tip that lacks `after` or has a dropped commit, and a replica may be behind.
 	Doubted bool `protobuf:"varint,761,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// With doubted: that tip.
+	Tip string `protobuf:"bytes,8600,opt,name=tip,proto3" json:"tip,omitempty"`
 	// A digest of the settings under which the branch was read. The report is refused if the service has others by now.
 	ReadingDigest string `protobuf:"bytes,6300,opt,name=reading_digest,json=readingDigest,proto3" json:"reading_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -7572,6 +7601,13 @@ func (x *ObserveCommitsRequest) GetDoubted() bool {
 		return x.Doubted
 	}
 	return false
+}
+
+func (x *ObserveCommitsRequest) GetTip() string {
+	if x != nil {
+		return x.Tip
+	}
+	return ""
 }
 
 func (x *ObserveCommitsRequest) GetReadingDigest() string {
@@ -7971,7 +8007,9 @@ type RevertJob struct {
 	// Deprecated: Marked as deprecated in control.proto.
 	LateFixes []string `protobuf:"bytes,9,rep,name=late_fixes,json=lateFixes,proto3" json:"late_fixes,omitempty"`
 	// Set if the revert is to be proposed: the branch for it, and what has been pushed there so far.
-	Proposal      *Proposal `protobuf:"bytes,250,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	Proposal *Proposal `protobuf:"bytes,250,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	// The revert may be pushed only while the branch has no change after the last of `later`, since only those have been tried as its fix.
+	OntoTriedTip  bool `protobuf:"varint,8600,opt,name=onto_tried_tip,json=ontoTriedTip,proto3" json:"onto_tried_tip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8091,6 +8129,13 @@ func (x *RevertJob) GetProposal() *Proposal {
 		return x.Proposal
 	}
 	return nil
+}
+
+func (x *RevertJob) GetOntoTriedTip() bool {
+	if x != nil {
+		return x.OntoTriedTip
+	}
+	return false
 }
 
 type FinishRevertRequest struct {
@@ -8600,7 +8645,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\x94\a\n" +
+	"withBranch\"\xdc\a\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -8624,7 +8669,9 @@ const file_control_proto_rawDesc = "" +
 	"\vawaits_keep\x18\xc5\x04 \x01(\bR\n" +
 	"awaitsKeep\x12/\n" +
 	"\x13rolled_back_commits\x18\xce\x04 \x03(\tR\x11rolledBackCommits\x12,\n" +
-	"\x11branch_unreadable\x18\x802 \x01(\bR\x10branchUnreadableB\x15\n" +
+	"\x11branch_unreadable\x18\x802 \x01(\bR\x10branchUnreadable\x12\"\n" +
+	"\fwaiting_tips\x18\x98C \x03(\tR\vwaitingTips\x12\"\n" +
+	"\faccepted_tip\x18\x99C \x01(\tR\vacceptedTipB\x15\n" +
 	"\x13_branch_read_ms_ago\"\x83\x01\n" +
 	"\vBarredBuild\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
@@ -8663,7 +8710,7 @@ const file_control_proto_rawDesc = "" +
 	"dueSecrets\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
-	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\xe3\x01\n" +
+	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\x8c\x02\n" +
 	"\x14RegisterBuildRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
@@ -8673,7 +8720,8 @@ const file_control_proto_rawDesc = "" +
 	"\aattempt\x18\a \x01(\rR\aattempt\x12\x14\n" +
 	"\x05bases\x18\x06 \x03(\tR\x05bases\x12\x14\n" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12\x1e\n" +
-	"\bunproven\x18\t \x01(\bB\x02\x18\x01R\bunproven\"\x86\x01\n" +
+	"\bunproven\x18\t \x01(\bB\x02\x18\x01R\bunproven\x12'\n" +
+	"\x04tree\x18\x98C \x01(\v2\x12.fleetwave.v1.TreeR\x04tree\"\x86\x01\n" +
 	"\x15RegisterBuildResponse\x12-\n" +
 	"\tsignature\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +
 	"\x06stores\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\x06stores\x12\x12\n" +
@@ -9177,7 +9225,7 @@ const file_control_proto_rawDesc = "" +
 	"\tproof_key\x18\x02 \x01(\fR\bproofKey\x121\n" +
 	"\vmember_list\x18\x03 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\"\x0e\n" +
 	"\fLeaveRequest\"\x12\n" +
-	"\x10GetRosterRequest\"\x87\x02\n" +
+	"\x10GetRosterRequest\"\x9a\x02\n" +
 	"\x15ObserveCommitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12.\n" +
@@ -9185,7 +9233,8 @@ const file_control_proto_rawDesc = "" +
 	"\trewritten\x18\x04 \x01(\bR\trewritten\x12\x12\n" +
 	"\x04fork\x18\x05 \x01(\tR\x04fork\x12\x19\n" +
 	"\apartial\x18\xf8\x05 \x01(\bR\apartial\x12\x19\n" +
-	"\adoubted\x18\xf9\x05 \x01(\bR\adoubted\x12&\n" +
+	"\adoubted\x18\xf9\x05 \x01(\bR\adoubted\x12\x11\n" +
+	"\x03tip\x18\x98C \x01(\tR\x03tip\x12&\n" +
 	"\x0ereading_digest\x18\x9c1 \x01(\tR\rreadingDigest\"\xa3\x05\n" +
 	"\x12ClaimCommitRequest\x12P\n" +
 	"\n" +
@@ -9227,7 +9276,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\tR\x06before\"R\n" +
 	"\x12ClaimRevertRequest\x12<\n" +
-	"\bbranches\x18\x01 \x01(\v2 .fleetwave.v1.ClaimCommitRequestR\bbranches\"\xce\x03\n" +
+	"\bbranches\x18\x01 \x01(\v2 .fleetwave.v1.ClaimCommitRequestR\bbranches\"\xf5\x03\n" +
 	"\tRevertJob\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12.\n" +
 	"\aculprit\x18\x02 \x01(\v2\x14.fleetwave.v1.ChangeR\aculprit\x12\x18\n" +
@@ -9245,7 +9294,8 @@ const file_control_proto_rawDesc = "" +
 	"\x10wants_late_fixes\x18\b \x01(\bB\x02\x18\x01R\x0ewantsLateFixes\x12!\n" +
 	"\n" +
 	"late_fixes\x18\t \x03(\tB\x02\x18\x01R\tlateFixes\x123\n" +
-	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\x9b\x02\n" +
+	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\x12%\n" +
+	"\x0eonto_tried_tip\x18\x98C \x01(\bR\fontoTriedTip\"\x9b\x02\n" +
 	"\x13FinishRevertRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\aculprit\x18\x02 \x01(\tR\aculprit\x12\x16\n" +
@@ -9282,7 +9332,7 @@ const file_control_proto_rawDesc = "" +
 	"\rcontrol_build\x18\x19 \x01(\tR\fcontrolBuild\x12\x11\n" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\x12&\n" +
 	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith\x12(\n" +
-	"\x0fcommands_digest\x18\x9c1 \x01(\tR\x0ecommandsDigest2\x87\x18\n" +
+	"\x0fcommands_digest\x18\x9c1 \x01(\tR\x0ecommandsDigest2\xc3\x18\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -9311,7 +9361,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"HoldCommit\x12\x19.fleetwave.v1.CommitOrder\x1a\x12.fleetwave.v1.Done\x12;\n" +
 	"\n" +
-	"FreeCommit\x12\x19.fleetwave.v1.CommitOrder\x1a\x12.fleetwave.v1.Done\x12;\n" +
+	"FreeCommit\x12\x19.fleetwave.v1.CommitOrder\x1a\x12.fleetwave.v1.Done\x12:\n" +
+	"\tAcceptTip\x12\x19.fleetwave.v1.CommitOrder\x1a\x12.fleetwave.v1.Done\x12;\n" +
 	"\aPublish\x12\x1c.fleetwave.v1.PublishRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tListHosts\x12\x1e.fleetwave.v1.ListHostsRequest\x1a\x1f.fleetwave.v1.ListHostsResponse\x12A\n" +
 	"\n" +
@@ -9492,16 +9543,16 @@ var file_control_proto_goTypes = []any{
 	(*Release)(nil),                     // 119: fleetwave.v1.Release
 	(*Selector)(nil),                    // 120: fleetwave.v1.Selector
 	(*Stage)(nil),                       // 121: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 122: fleetwave.v1.Signed
-	(*Node)(nil),                        // 123: fleetwave.v1.Node
-	(*Policy)(nil),                      // 124: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 125: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 126: fleetwave.v1.Commit
-	(*CanaryRun)(nil),                   // 127: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 128: fleetwave.v1.Role
-	(*Limits)(nil),                      // 129: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 130: fleetwave.v1.Incident
-	(*Tree)(nil),                        // 131: fleetwave.v1.Tree
+	(*Tree)(nil),                        // 122: fleetwave.v1.Tree
+	(*Signed)(nil),                      // 123: fleetwave.v1.Signed
+	(*Node)(nil),                        // 124: fleetwave.v1.Node
+	(*Policy)(nil),                      // 125: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 126: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 127: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 128: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 129: fleetwave.v1.Role
+	(*Limits)(nil),                      // 130: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 131: fleetwave.v1.Incident
 	(*Proposal)(nil),                    // 132: fleetwave.v1.Proposal
 	(*SetAccessRequest)(nil),            // 133: fleetwave.v1.SetAccessRequest
 	(*GetAccessRequest)(nil),            // 134: fleetwave.v1.GetAccessRequest
@@ -9531,226 +9582,229 @@ var file_control_proto_depIdxs = []int32{
 	119, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
 	121, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	18,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	122, // 19: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	123, // 20: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	124, // 21: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	125, // 22: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	35,  // 23: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
-	38,  // 24: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
-	36,  // 25: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
-	16,  // 26: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
-	37,  // 27: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	34,  // 28: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
-	0,   // 29: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	126, // 30: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	40,  // 31: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	126, // 32: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	41,  // 33: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	78,  // 34: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	78,  // 35: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	126, // 36: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	46,  // 37: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	127, // 38: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	120, // 39: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	52,  // 40: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	123, // 41: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	53,  // 42: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,   // 43: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	106, // 44: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	128, // 45: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	120, // 46: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	129, // 47: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	61,  // 48: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	118, // 49: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	123, // 50: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	107, // 51: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	108, // 52: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	109, // 53: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	110, // 54: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	111, // 55: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	112, // 56: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	2,   // 57: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	123, // 58: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	122, // 59: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	74,  // 60: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	118, // 61: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	125, // 62: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	83,  // 63: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	84,  // 64: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	86,  // 65: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	21,  // 66: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	82,  // 67: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	81,  // 68: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	126, // 69: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	126, // 70: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	130, // 71: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	79,  // 72: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	75,  // 73: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	78,  // 74: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	78,  // 75: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	78,  // 76: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	78,  // 77: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	126, // 78: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	78,  // 79: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	78,  // 80: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	78,  // 81: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	77,  // 82: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	76,  // 83: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	78,  // 84: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	78,  // 85: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	78,  // 86: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	78,  // 87: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	78,  // 88: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	78,  // 89: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	80,  // 90: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	118, // 91: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	127, // 92: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	83,  // 93: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	86,  // 94: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	85,  // 95: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	83,  // 96: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	123, // 97: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	122, // 98: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	126, // 99: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	113, // 100: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	114, // 101: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	115, // 102: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	116, // 103: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	117, // 104: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	126, // 105: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	98,  // 106: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	98,  // 107: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	131, // 108: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	95,  // 109: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	117, // 110: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	98,  // 111: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	132, // 112: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	132, // 113: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	96,  // 114: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	96,  // 115: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 116: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	16,  // 117: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 118: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	22,  // 119: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	16,  // 120: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	16,  // 121: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	8,   // 122: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	11,  // 123: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	13,  // 124: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	24,  // 125: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	27,  // 126: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	28,  // 127: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	29,  // 128: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	30,  // 129: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	35,  // 130: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	37,  // 131: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	38,  // 132: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	36,  // 133: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	39,  // 134: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	45,  // 135: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	48,  // 136: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	44,  // 137: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	43,  // 138: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	43,  // 139: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	42,  // 140: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	50,  // 141: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	54,  // 142: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	56,  // 143: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	55,  // 144: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	133, // 145: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	134, // 146: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	58,  // 147: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	59,  // 148: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	6,   // 149: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	65,  // 150: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	67,  // 151: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	66,  // 152: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	66,  // 153: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	62,  // 154: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	64,  // 155: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	68,  // 156: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	69,  // 157: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	71,  // 158: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	72,  // 159: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	72,  // 160: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	87,  // 161: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	135, // 162: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	136, // 163: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	90,  // 164: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	93,  // 165: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	14,  // 166: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	92,  // 167: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	88,  // 168: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	94,  // 169: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	95,  // 170: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	102, // 171: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	104, // 172: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	99,  // 173: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	101, // 174: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 175: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 176: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	18,  // 177: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	23,  // 178: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 179: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 180: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	9,   // 181: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	12,  // 182: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 183: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	25,  // 184: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	137, // 185: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	125, // 186: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	125, // 187: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	31,  // 188: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	125, // 189: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 190: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	125, // 191: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	125, // 192: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	40,  // 193: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	47,  // 194: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	49,  // 195: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 196: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 197: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 198: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 199: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	51,  // 200: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	123, // 201: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	57,  // 202: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 203: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 204: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	138, // 205: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 206: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	60,  // 207: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	7,   // 208: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	3,   // 209: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	68,  // 210: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 211: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 212: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	63,  // 213: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 214: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	70,  // 215: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	18,  // 216: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 217: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	73,  // 218: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	73,  // 219: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	91,  // 220: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	139, // 221: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	91,  // 222: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	91,  // 223: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	122, // 224: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	15,  // 225: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 226: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	89,  // 227: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	3,   // 228: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	97,  // 229: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	103, // 230: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 231: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	100, // 232: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 233: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	175, // [175:234] is the sub-list for method output_type
-	116, // [116:175] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	122, // 19: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
+	123, // 20: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	124, // 21: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	125, // 22: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	126, // 23: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	35,  // 24: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
+	38,  // 25: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
+	36,  // 26: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
+	16,  // 27: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
+	37,  // 28: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	34,  // 29: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
+	0,   // 30: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	127, // 31: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	40,  // 32: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	127, // 33: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	41,  // 34: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	78,  // 35: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	78,  // 36: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
+	127, // 37: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	46,  // 38: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	128, // 39: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	120, // 40: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	52,  // 41: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	124, // 42: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	53,  // 43: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 44: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	106, // 45: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	129, // 46: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	120, // 47: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	130, // 48: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	61,  // 49: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	118, // 50: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	124, // 51: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	107, // 52: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	108, // 53: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	109, // 54: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	110, // 55: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	111, // 56: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	112, // 57: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	2,   // 58: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	124, // 59: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	123, // 60: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	74,  // 61: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	118, // 62: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	126, // 63: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	83,  // 64: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	84,  // 65: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	86,  // 66: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	21,  // 67: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	82,  // 68: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	81,  // 69: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	127, // 70: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	127, // 71: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	131, // 72: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	79,  // 73: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	75,  // 74: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	78,  // 75: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	78,  // 76: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	78,  // 77: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	78,  // 78: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	127, // 79: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	78,  // 80: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	78,  // 81: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	78,  // 82: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	77,  // 83: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	76,  // 84: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	78,  // 85: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	78,  // 86: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	78,  // 87: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	78,  // 88: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	78,  // 89: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	78,  // 90: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	80,  // 91: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	118, // 92: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	128, // 93: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	83,  // 94: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	86,  // 95: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	85,  // 96: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	83,  // 97: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	124, // 98: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	123, // 99: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	127, // 100: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	113, // 101: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	114, // 102: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	115, // 103: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	116, // 104: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	117, // 105: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	127, // 106: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	98,  // 107: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	98,  // 108: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	122, // 109: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	95,  // 110: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	117, // 111: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	98,  // 112: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	132, // 113: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	132, // 114: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	96,  // 115: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	96,  // 116: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 117: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	16,  // 118: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 119: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	22,  // 120: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	16,  // 121: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	16,  // 122: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	8,   // 123: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	11,  // 124: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	13,  // 125: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	24,  // 126: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	27,  // 127: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	28,  // 128: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	29,  // 129: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	30,  // 130: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	35,  // 131: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	37,  // 132: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	38,  // 133: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	36,  // 134: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	39,  // 135: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	45,  // 136: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	48,  // 137: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	44,  // 138: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	43,  // 139: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	43,  // 140: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	43,  // 141: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	42,  // 142: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	50,  // 143: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	54,  // 144: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	56,  // 145: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	55,  // 146: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	133, // 147: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	134, // 148: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	58,  // 149: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	59,  // 150: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	6,   // 151: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	65,  // 152: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	67,  // 153: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	66,  // 154: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	66,  // 155: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	62,  // 156: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	64,  // 157: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	68,  // 158: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	69,  // 159: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	71,  // 160: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	72,  // 161: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	72,  // 162: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	87,  // 163: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	135, // 164: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	136, // 165: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	90,  // 166: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	93,  // 167: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	14,  // 168: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	92,  // 169: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	88,  // 170: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	94,  // 171: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	95,  // 172: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	102, // 173: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	104, // 174: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	99,  // 175: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	101, // 176: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 177: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 178: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	18,  // 179: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	23,  // 180: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 181: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 182: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	9,   // 183: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	12,  // 184: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 185: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	25,  // 186: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	137, // 187: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	126, // 188: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	126, // 189: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	31,  // 190: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	126, // 191: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 192: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	126, // 193: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	126, // 194: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	40,  // 195: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	47,  // 196: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	49,  // 197: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 198: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 199: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 200: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 201: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	3,   // 202: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	51,  // 203: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	124, // 204: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	57,  // 205: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 206: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 207: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	138, // 208: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 209: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	60,  // 210: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	7,   // 211: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	3,   // 212: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	68,  // 213: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 214: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 215: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	63,  // 216: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 217: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	70,  // 218: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	18,  // 219: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 220: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	73,  // 221: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	73,  // 222: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	91,  // 223: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	139, // 224: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	91,  // 225: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	91,  // 226: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	123, // 227: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	15,  // 228: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 229: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	89,  // 230: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	3,   // 231: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	97,  // 232: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	103, // 233: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 234: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	100, // 235: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 236: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	177, // [177:237] is the sub-list for method output_type
+	117, // [117:177] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

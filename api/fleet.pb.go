@@ -264,6 +264,58 @@ func (Source_OnCulprit) EnumDescriptor() ([]byte, []int) {
 	return file_fleet_proto_rawDescGZIP(), []int{14, 0}
 }
 
+// What builders do about files that git keeps outside the repository.
+type Source_External int32
+
+const (
+	// A commit that has such files is not built.
+	Source_EXTERNAL_UNSPECIFIED Source_External = 0
+	Source_EXTERNAL_FETCH       Source_External = 1
+	// The checkout has an empty folder or a pointer in their place.
+	Source_EXTERNAL_OMIT Source_External = 2
+)
+
+// Enum value maps for Source_External.
+var (
+	Source_External_name = map[int32]string{
+		0: "EXTERNAL_UNSPECIFIED",
+		1: "EXTERNAL_FETCH",
+		2: "EXTERNAL_OMIT",
+	}
+	Source_External_value = map[string]int32{
+		"EXTERNAL_UNSPECIFIED": 0,
+		"EXTERNAL_FETCH":       1,
+		"EXTERNAL_OMIT":        2,
+	}
+)
+
+func (x Source_External) Enum() *Source_External {
+	p := new(Source_External)
+	*p = x
+	return p
+}
+
+func (x Source_External) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Source_External) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[4].Descriptor()
+}
+
+func (Source_External) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[4]
+}
+
+func (x Source_External) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Source_External.Descriptor instead.
+func (Source_External) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{14, 1}
+}
+
 type Run_Front int32
 
 const (
@@ -311,11 +363,11 @@ func (x Run_Front) String() string {
 }
 
 func (Run_Front) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[4].Descriptor()
+	return file_fleet_proto_enumTypes[5].Descriptor()
 }
 
 func (Run_Front) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[4]
+	return &file_fleet_proto_enumTypes[5]
 }
 
 func (x Run_Front) Number() protoreflect.EnumNumber {
@@ -359,11 +411,11 @@ func (x Run_Replace) String() string {
 }
 
 func (Run_Replace) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[5].Descriptor()
+	return file_fleet_proto_enumTypes[6].Descriptor()
 }
 
 func (Run_Replace) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[5]
+	return &file_fleet_proto_enumTypes[6]
 }
 
 func (x Run_Replace) Number() protoreflect.EnumNumber {
@@ -406,11 +458,11 @@ func (x Run_Runtime) String() string {
 }
 
 func (Run_Runtime) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[6].Descriptor()
+	return file_fleet_proto_enumTypes[7].Descriptor()
 }
 
 func (Run_Runtime) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[6]
+	return &file_fleet_proto_enumTypes[7]
 }
 
 func (x Run_Runtime) Number() protoreflect.EnumNumber {
@@ -463,11 +515,11 @@ func (x Run_Home) String() string {
 }
 
 func (Run_Home) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[7].Descriptor()
+	return file_fleet_proto_enumTypes[8].Descriptor()
 }
 
 func (Run_Home) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[7]
+	return &file_fleet_proto_enumTypes[8]
 }
 
 func (x Run_Home) Number() protoreflect.EnumNumber {
@@ -518,11 +570,11 @@ func (x CanaryRun_Result) String() string {
 }
 
 func (CanaryRun_Result) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[8].Descriptor()
+	return file_fleet_proto_enumTypes[9].Descriptor()
 }
 
 func (CanaryRun_Result) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[8]
+	return &file_fleet_proto_enumTypes[9]
 }
 
 func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
@@ -568,11 +620,11 @@ func (x Incident_Kind) String() string {
 }
 
 func (Incident_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[9].Descriptor()
+	return file_fleet_proto_enumTypes[10].Descriptor()
 }
 
 func (Incident_Kind) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[9]
+	return &file_fleet_proto_enumTypes[10]
 }
 
 func (x Incident_Kind) Number() protoreflect.EnumNumber {
@@ -626,11 +678,11 @@ func (x Proposal_State) String() string {
 }
 
 func (Proposal_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[10].Descriptor()
+	return file_fleet_proto_enumTypes[11].Descriptor()
 }
 
 func (Proposal_State) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[10]
+	return &file_fleet_proto_enumTypes[11]
 }
 
 func (x Proposal_State) Number() protoreflect.EnumNumber {
@@ -681,11 +733,11 @@ func (x Round_Outcome) String() string {
 }
 
 func (Round_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[11].Descriptor()
+	return file_fleet_proto_enumTypes[12].Descriptor()
 }
 
 func (Round_Outcome) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[11]
+	return &file_fleet_proto_enumTypes[12]
 }
 
 func (x Round_Outcome) Number() protoreflect.EnumNumber {
@@ -742,11 +794,11 @@ func (x Hold_Reason) String() string {
 }
 
 func (Hold_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[12].Descriptor()
+	return file_fleet_proto_enumTypes[13].Descriptor()
 }
 
 func (Hold_Reason) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[12]
+	return &file_fleet_proto_enumTypes[13]
 }
 
 func (x Hold_Reason) Number() protoreflect.EnumNumber {
@@ -808,11 +860,11 @@ func (x Hold_Guard) String() string {
 }
 
 func (Hold_Guard) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[13].Descriptor()
+	return file_fleet_proto_enumTypes[14].Descriptor()
 }
 
 func (Hold_Guard) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[13]
+	return &file_fleet_proto_enumTypes[14]
 }
 
 func (x Hold_Guard) Number() protoreflect.EnumNumber {
@@ -2001,7 +2053,9 @@ type Source struct {
 	// How long a commit must have been failing before it is reverted. See fleet.RevertAfter for the default.
 	RevertAfterMs *int64 `protobuf:"varint,521,opt,name=revert_after_ms,json=revertAfterMs,proto3,oneof" json:"revert_after_ms,omitempty"`
 	// Git pathspecs. A commit that changes a matching file, such as a migration, is never left out or reverted.
-	InOrder       []string `protobuf:"bytes,522,rep,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
+	InOrder       []string        `protobuf:"bytes,522,rep,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
+	Submodules    Source_External `protobuf:"varint,8600,opt,name=submodules,proto3,enum=fleetwave.v1.Source_External" json:"submodules,omitempty"`
+	Lfs           Source_External `protobuf:"varint,8601,opt,name=lfs,proto3,enum=fleetwave.v1.Source_External" json:"lfs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2153,6 +2207,20 @@ func (x *Source) GetInOrder() []string {
 		return x.InOrder
 	}
 	return nil
+}
+
+func (x *Source) GetSubmodules() Source_External {
+	if x != nil {
+		return x.Submodules
+	}
+	return Source_EXTERNAL_UNSPECIFIED
+}
+
+func (x *Source) GetLfs() Source_External {
+	if x != nil {
+		return x.Lfs
+	}
+	return Source_EXTERNAL_UNSPECIFIED
 }
 
 // A Forge is the site that hosts a repository.
@@ -3785,7 +3853,9 @@ type Build struct {
 	// Deprecated: Marked as deprecated in fleet.proto.
 	Questioned bool `protobuf:"varint,21,opt,name=questioned,proto3" json:"questioned,omitempty"`
 	// An operator has registered it for no commit, as `ship` does. While that uploads the build, it registers it again every few seconds.
-	ForShip       bool `protobuf:"varint,8200,opt,name=for_ship,json=forShip,proto3" json:"for_ship,omitempty"`
+	ForShip bool `protobuf:"varint,8200,opt,name=for_ship,json=forShip,proto3" json:"for_ship,omitempty"`
+	// The latest few trees from which builders have made these bytes, oldest first.
+	Trees         []*Tree `protobuf:"bytes,8600,rep,name=trees,proto3" json:"trees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3926,6 +3996,13 @@ func (x *Build) GetForShip() bool {
 		return x.ForShip
 	}
 	return false
+}
+
+func (x *Build) GetTrees() []*Tree {
+	if x != nil {
+		return x.Trees
+	}
+	return nil
 }
 
 // A build and the way to run it. This is what a host activates.
@@ -6074,8 +6151,10 @@ type Commit struct {
 	FormerBuilds []string `protobuf:"bytes,6400,rep,name=former_builds,json=formerBuilds,proto3" json:"former_builds,omitempty"`
 	// Its build was made by other commands than the source now has, while it was rolling out.
 	BuiltOtherwise bool `protobuf:"varint,6401,opt,name=built_otherwise,json=builtOtherwise,proto3" json:"built_otherwise,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What its Depends-On trailers name that is no earlier commit or merged request of the branch, and so holds nothing back.
+	UnknownNeeds  []string `protobuf:"bytes,8600,rep,name=unknown_needs,json=unknownNeeds,proto3" json:"unknown_needs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -6474,6 +6553,13 @@ func (x *Commit) GetBuiltOtherwise() bool {
 	return false
 }
 
+func (x *Commit) GetUnknownNeeds() []string {
+	if x != nil {
+		return x.UnknownNeeds
+	}
+	return nil
+}
+
 // A Tree is a position on a branch, less some commits.
 type Tree struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -6561,7 +6647,9 @@ type Trial struct {
 	// The newest position that both of the last two lost rounds have reached.
 	LostTwiceUpTo uint64 `protobuf:"varint,40,opt,name=lost_twice_up_to,json=lostTwiceUpTo,proto3" json:"lost_twice_up_to,omitempty"`
 	// The length of its rounds' bakes, if its fault outlasts the usual one.
-	LongBakeMs    int64 `protobuf:"varint,6300,opt,name=long_bake_ms,json=longBakeMs,proto3" json:"long_bake_ms,omitempty"`
+	LongBakeMs int64 `protobuf:"varint,6300,opt,name=long_bake_ms,json=longBakeMs,proto3" json:"long_bake_ms,omitempty"`
+	// How many rounds it has lost, since its revert became due, that did not reach the newest commit.
+	Overtaken     uint32 `protobuf:"varint,8600,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6732,6 +6820,13 @@ func (x *Trial) GetLostTwiceUpTo() uint64 {
 func (x *Trial) GetLongBakeMs() int64 {
 	if x != nil {
 		return x.LongBakeMs
+	}
+	return 0
+}
+
+func (x *Trial) GetOvertaken() uint32 {
+	if x != nil {
+		return x.Overtaken
 	}
 	return 0
 }
@@ -7257,7 +7352,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\vfrom_minute\x18\x02 \x01(\rR\n" +
 	"fromMinute\x12\x1b\n" +
 	"\tto_minute\x18\x03 \x01(\rR\btoMinute\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xc7\x05\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\x86\a\n" +
 	"\x06Source\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -7278,11 +7373,19 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05forge\x18\xfa\x01 \x01(\v2\x13.fleetwave.v1.ForgeR\x05forge\x12\x13\n" +
 	"\x04hold\x18\x88\x04 \x01(\bR\x04hold\x12,\n" +
 	"\x0frevert_after_ms\x18\x89\x04 \x01(\x03H\x00R\rrevertAfterMs\x88\x01\x01\x12\x1a\n" +
-	"\bin_order\x18\x8a\x04 \x03(\tR\ainOrder\"O\n" +
+	"\bin_order\x18\x8a\x04 \x03(\tR\ainOrder\x12>\n" +
+	"\n" +
+	"submodules\x18\x98C \x01(\x0e2\x1d.fleetwave.v1.Source.ExternalR\n" +
+	"submodules\x120\n" +
+	"\x03lfs\x18\x99C \x01(\x0e2\x1d.fleetwave.v1.Source.ExternalR\x03lfs\"O\n" +
 	"\tOnCulprit\x12\x13\n" +
 	"\x0fON_CULPRIT_WAIT\x10\x00\x12\x15\n" +
 	"\x11ON_CULPRIT_REVERT\x10\x01\x12\x16\n" +
-	"\x12ON_CULPRIT_PROPOSE\x10\x02B\x12\n" +
+	"\x12ON_CULPRIT_PROPOSE\x10\x02\"K\n" +
+	"\bExternal\x12\x18\n" +
+	"\x14EXTERNAL_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eEXTERNAL_FETCH\x10\x01\x12\x11\n" +
+	"\rEXTERNAL_OMIT\x10\x02B\x12\n" +
 	"\x10_revert_after_ms\"\xcd\x01\n" +
 	"\x05Forge\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x10\n" +
@@ -7490,7 +7593,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04_maxB\f\n" +
 	"\n" +
 	"_max_ratioB\x10\n" +
-	"\x0e_looks_back_ms\"\x8f\x04\n" +
+	"\x0e_looks_back_ms\"\xba\x04\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -7512,7 +7615,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"questioned\x18\x15 \x01(\bB\x02\x18\x01R\n" +
 	"questioned\x12\x1a\n" +
-	"\bfor_ship\x18\x88@ \x01(\bR\aforShip\"\xa8\x02\n" +
+	"\bfor_ship\x18\x88@ \x01(\bR\aforShip\x12)\n" +
+	"\x05trees\x18\x98C \x03(\v2\x12.fleetwave.v1.TreeR\x05trees\"\xa8\x02\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +
@@ -7730,7 +7834,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04pair\x18\v \x01(\bB\x02\x18\x01R\x04pair\x12'\n" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
-	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xf6\x0e\n" +
+	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\x9c\x0f\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -7791,10 +7895,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05probe\x18\x9c1 \x01(\v2\x19.fleetwave.v1.BuildResultR\x05probe\x12%\n" +
 	"\x0eprobe_base_seq\x18\x9d1 \x01(\x04R\fprobeBaseSeq\x12$\n" +
 	"\rformer_builds\x18\x802 \x03(\tR\fformerBuilds\x12(\n" +
-	"\x0fbuilt_otherwise\x18\x812 \x01(\bR\x0ebuiltOtherwise\"8\n" +
+	"\x0fbuilt_otherwise\x18\x812 \x01(\bR\x0ebuiltOtherwise\x12$\n" +
+	"\runknown_needs\x18\x98C \x03(\tR\funknownNeeds\"8\n" +
 	"\x04Tree\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x18\n" +
-	"\awithout\x18\x02 \x03(\tR\awithout\"\xbe\x05\n" +
+	"\awithout\x18\x02 \x03(\tR\awithout\"\xdd\x05\n" +
 	"\x05Trial\x12)\n" +
 	"\x05began\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x05began\x12\x19\n" +
 	"\bon_hosts\x18\x02 \x01(\bR\aonHosts\x12\x18\n" +
@@ -7821,7 +7926,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\tlast_lost\x18\x11 \x01(\v2\x13.fleetwave.v1.RoundR\blastLost\x12'\n" +
 	"\x10lost_twice_up_to\x18( \x01(\x04R\rlostTwiceUpTo\x12!\n" +
 	"\flong_bake_ms\x18\x9c1 \x01(\x03R\n" +
-	"longBakeMs\"\xcb\a\n" +
+	"longBakeMs\x12\x1d\n" +
+	"\tovertaken\x18\x98C \x01(\rR\tovertaken\"\xcb\a\n" +
 	"\x05Round\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x122\n" +
 	"\asuspect\x18\x02 \x01(\v2\x18.fleetwave.v1.Round.SideR\asuspect\x122\n" +
@@ -7924,234 +8030,238 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
+var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 15)
 var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
 	(Cause)(0),            // 2: fleetwave.v1.Cause
 	(Source_OnCulprit)(0), // 3: fleetwave.v1.Source.OnCulprit
-	(Run_Front)(0),        // 4: fleetwave.v1.Run.Front
-	(Run_Replace)(0),      // 5: fleetwave.v1.Run.Replace
-	(Run_Runtime)(0),      // 6: fleetwave.v1.Run.Runtime
-	(Run_Home)(0),         // 7: fleetwave.v1.Run.Home
-	(CanaryRun_Result)(0), // 8: fleetwave.v1.CanaryRun.Result
-	(Incident_Kind)(0),    // 9: fleetwave.v1.Incident.Kind
-	(Proposal_State)(0),   // 10: fleetwave.v1.Proposal.State
-	(Round_Outcome)(0),    // 11: fleetwave.v1.Round.Outcome
-	(Hold_Reason)(0),      // 12: fleetwave.v1.Hold.Reason
-	(Hold_Guard)(0),       // 13: fleetwave.v1.Hold.Guard
-	(*Signed)(nil),        // 14: fleetwave.v1.Signed
-	(*Stamp)(nil),         // 15: fleetwave.v1.Stamp
-	(*Node)(nil),          // 16: fleetwave.v1.Node
-	(*Scope)(nil),         // 17: fleetwave.v1.Scope
-	(*Session)(nil),       // 18: fleetwave.v1.Session
-	(*MemberList)(nil),    // 19: fleetwave.v1.MemberList
-	(*SerialRange)(nil),   // 20: fleetwave.v1.SerialRange
-	(*Keys)(nil),          // 21: fleetwave.v1.Keys
-	(*Envelope)(nil),      // 22: fleetwave.v1.Envelope
-	(*Limits)(nil),        // 23: fleetwave.v1.Limits
-	(*WanLimit)(nil),      // 24: fleetwave.v1.WanLimit
-	(*Service)(nil),       // 25: fleetwave.v1.Service
-	(*RolloutStage)(nil),  // 26: fleetwave.v1.RolloutStage
-	(*Window)(nil),        // 27: fleetwave.v1.Window
-	(*Source)(nil),        // 28: fleetwave.v1.Source
-	(*Forge)(nil),         // 29: fleetwave.v1.Forge
-	(*Run)(nil),           // 30: fleetwave.v1.Run
-	(*Port)(nil),          // 31: fleetwave.v1.Port
-	(*Resources)(nil),     // 32: fleetwave.v1.Resources
-	(*Override)(nil),      // 33: fleetwave.v1.Override
-	(*SecretRef)(nil),     // 34: fleetwave.v1.SecretRef
-	(*Health)(nil),        // 35: fleetwave.v1.Health
-	(*Selector)(nil),      // 36: fleetwave.v1.Selector
-	(*Values)(nil),        // 37: fleetwave.v1.Values
-	(*Policy)(nil),        // 38: fleetwave.v1.Policy
-	(*Amount)(nil),        // 39: fleetwave.v1.Amount
-	(*IgnoreSilent)(nil),  // 40: fleetwave.v1.IgnoreSilent
-	(*Canaries)(nil),      // 41: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 42: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 43: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 44: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 45: fleetwave.v1.Comparison
-	(*Build)(nil),         // 46: fleetwave.v1.Build
-	(*Release)(nil),       // 47: fleetwave.v1.Release
-	(*Stage)(nil),         // 48: fleetwave.v1.Stage
-	(*Goal)(nil),          // 49: fleetwave.v1.Goal
-	(*Stops)(nil),         // 50: fleetwave.v1.Stops
-	(*Assignment)(nil),    // 51: fleetwave.v1.Assignment
-	(*GoodReleases)(nil),  // 52: fleetwave.v1.GoodReleases
-	(*PermitScope)(nil),   // 53: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 54: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 55: fleetwave.v1.Wave
-	(*Ending)(nil),        // 56: fleetwave.v1.Ending
-	(*Incident)(nil),      // 57: fleetwave.v1.Incident
-	(*Notification)(nil),  // 58: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 59: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 60: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 61: fleetwave.v1.Revert
-	(*Proposal)(nil),      // 62: fleetwave.v1.Proposal
-	(*BuildResult)(nil),   // 63: fleetwave.v1.BuildResult
-	(*Commit)(nil),        // 64: fleetwave.v1.Commit
-	(*Tree)(nil),          // 65: fleetwave.v1.Tree
-	(*Trial)(nil),         // 66: fleetwave.v1.Trial
-	(*Round)(nil),         // 67: fleetwave.v1.Round
-	(*Hold)(nil),          // 68: fleetwave.v1.Hold
-	(*HoldOrder)(nil),     // 69: fleetwave.v1.HoldOrder
-	nil,                   // 70: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 71: fleetwave.v1.Scope.ServicesEntry
-	nil,                   // 72: fleetwave.v1.Run.EnvEntry
-	nil,                   // 73: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 74: fleetwave.v1.Run.PortsEntry
-	nil,                   // 75: fleetwave.v1.Override.EnvEntry
-	nil,                   // 76: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 77: fleetwave.v1.Health.HeadersEntry
-	nil,                   // 78: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 79: fleetwave.v1.Comparison.HeadersEntry
-	nil,                   // 80: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                   // 81: fleetwave.v1.Goal.UnchangedSinceEntry
-	(*Round_Side)(nil),    // 82: fleetwave.v1.Round.Side
+	(Source_External)(0),  // 4: fleetwave.v1.Source.External
+	(Run_Front)(0),        // 5: fleetwave.v1.Run.Front
+	(Run_Replace)(0),      // 6: fleetwave.v1.Run.Replace
+	(Run_Runtime)(0),      // 7: fleetwave.v1.Run.Runtime
+	(Run_Home)(0),         // 8: fleetwave.v1.Run.Home
+	(CanaryRun_Result)(0), // 9: fleetwave.v1.CanaryRun.Result
+	(Incident_Kind)(0),    // 10: fleetwave.v1.Incident.Kind
+	(Proposal_State)(0),   // 11: fleetwave.v1.Proposal.State
+	(Round_Outcome)(0),    // 12: fleetwave.v1.Round.Outcome
+	(Hold_Reason)(0),      // 13: fleetwave.v1.Hold.Reason
+	(Hold_Guard)(0),       // 14: fleetwave.v1.Hold.Guard
+	(*Signed)(nil),        // 15: fleetwave.v1.Signed
+	(*Stamp)(nil),         // 16: fleetwave.v1.Stamp
+	(*Node)(nil),          // 17: fleetwave.v1.Node
+	(*Scope)(nil),         // 18: fleetwave.v1.Scope
+	(*Session)(nil),       // 19: fleetwave.v1.Session
+	(*MemberList)(nil),    // 20: fleetwave.v1.MemberList
+	(*SerialRange)(nil),   // 21: fleetwave.v1.SerialRange
+	(*Keys)(nil),          // 22: fleetwave.v1.Keys
+	(*Envelope)(nil),      // 23: fleetwave.v1.Envelope
+	(*Limits)(nil),        // 24: fleetwave.v1.Limits
+	(*WanLimit)(nil),      // 25: fleetwave.v1.WanLimit
+	(*Service)(nil),       // 26: fleetwave.v1.Service
+	(*RolloutStage)(nil),  // 27: fleetwave.v1.RolloutStage
+	(*Window)(nil),        // 28: fleetwave.v1.Window
+	(*Source)(nil),        // 29: fleetwave.v1.Source
+	(*Forge)(nil),         // 30: fleetwave.v1.Forge
+	(*Run)(nil),           // 31: fleetwave.v1.Run
+	(*Port)(nil),          // 32: fleetwave.v1.Port
+	(*Resources)(nil),     // 33: fleetwave.v1.Resources
+	(*Override)(nil),      // 34: fleetwave.v1.Override
+	(*SecretRef)(nil),     // 35: fleetwave.v1.SecretRef
+	(*Health)(nil),        // 36: fleetwave.v1.Health
+	(*Selector)(nil),      // 37: fleetwave.v1.Selector
+	(*Values)(nil),        // 38: fleetwave.v1.Values
+	(*Policy)(nil),        // 39: fleetwave.v1.Policy
+	(*Amount)(nil),        // 40: fleetwave.v1.Amount
+	(*IgnoreSilent)(nil),  // 41: fleetwave.v1.IgnoreSilent
+	(*Canaries)(nil),      // 42: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 43: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 44: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 45: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 46: fleetwave.v1.Comparison
+	(*Build)(nil),         // 47: fleetwave.v1.Build
+	(*Release)(nil),       // 48: fleetwave.v1.Release
+	(*Stage)(nil),         // 49: fleetwave.v1.Stage
+	(*Goal)(nil),          // 50: fleetwave.v1.Goal
+	(*Stops)(nil),         // 51: fleetwave.v1.Stops
+	(*Assignment)(nil),    // 52: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),  // 53: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),   // 54: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 55: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 56: fleetwave.v1.Wave
+	(*Ending)(nil),        // 57: fleetwave.v1.Ending
+	(*Incident)(nil),      // 58: fleetwave.v1.Incident
+	(*Notification)(nil),  // 59: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 60: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 61: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 62: fleetwave.v1.Revert
+	(*Proposal)(nil),      // 63: fleetwave.v1.Proposal
+	(*BuildResult)(nil),   // 64: fleetwave.v1.BuildResult
+	(*Commit)(nil),        // 65: fleetwave.v1.Commit
+	(*Tree)(nil),          // 66: fleetwave.v1.Tree
+	(*Trial)(nil),         // 67: fleetwave.v1.Trial
+	(*Round)(nil),         // 68: fleetwave.v1.Round
+	(*Hold)(nil),          // 69: fleetwave.v1.Hold
+	(*HoldOrder)(nil),     // 70: fleetwave.v1.HoldOrder
+	nil,                   // 71: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 72: fleetwave.v1.Scope.ServicesEntry
+	nil,                   // 73: fleetwave.v1.Run.EnvEntry
+	nil,                   // 74: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 75: fleetwave.v1.Run.PortsEntry
+	nil,                   // 76: fleetwave.v1.Override.EnvEntry
+	nil,                   // 77: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 78: fleetwave.v1.Health.HeadersEntry
+	nil,                   // 79: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 80: fleetwave.v1.Comparison.HeadersEntry
+	nil,                   // 81: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                   // 82: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Round_Side)(nil),    // 83: fleetwave.v1.Round.Side
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	70,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	17,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
-	18,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
+	71,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	18,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
+	19,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
 	0,   // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	71,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
-	16,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	23,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	21,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	16,  // 9: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
-	20,  // 10: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
-	15,  // 11: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	22,  // 12: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	24,  // 13: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	28,  // 14: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	30,  // 15: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	36,  // 16: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	38,  // 17: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	26,  // 18: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	36,  // 19: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	27,  // 20: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	72,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	17,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	24,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	22,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	17,  // 9: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
+	21,  // 10: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
+	16,  // 11: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	23,  // 12: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	25,  // 13: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	29,  // 14: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	31,  // 15: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	37,  // 16: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	39,  // 17: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	27,  // 18: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	37,  // 19: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	28,  // 20: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
 	3,   // 21: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	29,  // 22: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
-	72,  // 23: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	73,  // 24: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	33,  // 25: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
-	4,   // 26: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	35,  // 27: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	5,   // 28: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	32,  // 29: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	6,   // 30: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	74,  // 31: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	7,   // 32: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
-	36,  // 33: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	75,  // 34: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	76,  // 35: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	77,  // 36: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	78,  // 37: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	45,  // 38: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	43,  // 39: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	41,  // 40: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	39,  // 41: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	39,  // 42: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	40,  // 43: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	39,  // 44: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	36,  // 45: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	15,  // 46: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	15,  // 47: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	15,  // 48: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	8,   // 49: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	79,  // 50: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	80,  // 51: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
-	15,  // 52: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	15,  // 53: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	15,  // 54: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	15,  // 55: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	30,  // 56: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	36,  // 57: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	51,  // 58: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	47,  // 59: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	47,  // 60: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	81,  // 61: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	48,  // 62: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	30,  // 63: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	43,  // 64: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	50,  // 65: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	38,  // 66: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	47,  // 67: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	47,  // 68: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	48,  // 69: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	52,  // 70: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	47,  // 71: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	47,  // 72: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	47,  // 73: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	47,  // 74: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	38,  // 75: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	15,  // 76: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	55,  // 77: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	56,  // 78: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	60,  // 79: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	15,  // 80: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	15,  // 81: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 82: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 83: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	15,  // 84: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	15,  // 85: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	59,  // 86: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	9,   // 87: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	15,  // 88: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	15,  // 89: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	54,  // 90: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	42,  // 91: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	64,  // 92: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	64,  // 93: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	57,  // 94: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	15,  // 95: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	15,  // 96: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	15,  // 97: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	62,  // 98: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	10,  // 99: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	15,  // 100: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 101: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	15,  // 102: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	15,  // 103: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	61,  // 104: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	63,  // 105: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	64,  // 106: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	15,  // 107: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	42,  // 108: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	66,  // 109: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	68,  // 110: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	69,  // 111: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	63,  // 112: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	15,  // 113: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	15,  // 114: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	15,  // 115: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	67,  // 116: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	67,  // 117: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	67,  // 118: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	82,  // 119: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	82,  // 120: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	15,  // 121: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	15,  // 122: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	15,  // 123: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	11,  // 124: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	12,  // 125: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	13,  // 126: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	15,  // 127: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 128: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	34,  // 129: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	31,  // 130: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	34,  // 131: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	37,  // 132: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	65,  // 133: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	8,   // 134: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	135, // [135:135] is the sub-list for method output_type
-	135, // [135:135] is the sub-list for method input_type
-	135, // [135:135] is the sub-list for extension type_name
-	135, // [135:135] is the sub-list for extension extendee
-	0,   // [0:135] is the sub-list for field type_name
+	30,  // 22: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	4,   // 23: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
+	4,   // 24: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
+	73,  // 25: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	74,  // 26: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	34,  // 27: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	5,   // 28: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	36,  // 29: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	6,   // 30: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	33,  // 31: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	7,   // 32: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	75,  // 33: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	8,   // 34: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
+	37,  // 35: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	76,  // 36: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	77,  // 37: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	78,  // 38: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	79,  // 39: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	46,  // 40: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	44,  // 41: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	42,  // 42: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	40,  // 43: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	40,  // 44: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	41,  // 45: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	40,  // 46: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	37,  // 47: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	16,  // 48: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	16,  // 49: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	16,  // 50: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	9,   // 51: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	80,  // 52: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	81,  // 53: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	16,  // 54: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	16,  // 55: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	16,  // 56: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	16,  // 57: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	66,  // 58: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
+	31,  // 59: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	37,  // 60: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	52,  // 61: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	48,  // 62: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	48,  // 63: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	82,  // 64: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	49,  // 65: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	31,  // 66: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	44,  // 67: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	51,  // 68: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	39,  // 69: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	48,  // 70: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	48,  // 71: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	49,  // 72: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	53,  // 73: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	48,  // 74: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	48,  // 75: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	48,  // 76: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	48,  // 77: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	39,  // 78: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	16,  // 79: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	56,  // 80: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	57,  // 81: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	61,  // 82: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	16,  // 83: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	16,  // 84: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 85: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 86: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	16,  // 87: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	16,  // 88: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	60,  // 89: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	10,  // 90: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	16,  // 91: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	16,  // 92: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	55,  // 93: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	43,  // 94: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	65,  // 95: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	65,  // 96: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	58,  // 97: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	16,  // 98: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	16,  // 99: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	16,  // 100: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	63,  // 101: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	11,  // 102: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	16,  // 103: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	16,  // 104: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	16,  // 105: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	16,  // 106: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	62,  // 107: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	64,  // 108: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	65,  // 109: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	16,  // 110: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	43,  // 111: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	67,  // 112: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	69,  // 113: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	70,  // 114: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	64,  // 115: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	16,  // 116: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	16,  // 117: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	16,  // 118: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	68,  // 119: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	68,  // 120: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	68,  // 121: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	83,  // 122: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	83,  // 123: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	16,  // 124: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	16,  // 125: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	16,  // 126: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	12,  // 127: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	13,  // 128: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	14,  // 129: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	16,  // 130: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 131: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	35,  // 132: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	32,  // 133: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	35,  // 134: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	38,  // 135: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	66,  // 136: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	9,   // 137: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	138, // [138:138] is the sub-list for method output_type
+	138, // [138:138] is the sub-list for method input_type
+	138, // [138:138] is the sub-list for extension type_name
+	138, // [138:138] is the sub-list for extension extendee
+	0,   // [0:138] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -8166,7 +8276,7 @@ func file_fleet_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
-			NumEnums:      14,
+			NumEnums:      15,
 			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   0,

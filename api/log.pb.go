@@ -166,6 +166,7 @@ type Command struct {
 	//	*Command_Rebuild
 	//	*Command_HoldCommit
 	//	*Command_FreeCommit
+	//	*Command_AcceptTip
 	//	*Command_BeginRound
 	//	*Command_Publish
 	//	*Command_BeginIncident
@@ -753,6 +754,15 @@ func (x *Command) GetFreeCommit() *CommitOrder {
 	return nil
 }
 
+func (x *Command) GetAcceptTip() *CommitOrder {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AcceptTip); ok {
+			return x.AcceptTip
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetBeginRound() *BeginRound {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_BeginRound); ok {
@@ -1188,6 +1198,10 @@ type Command_FreeCommit struct {
 	FreeCommit *CommitOrder `protobuf:"bytes,521,opt,name=free_commit,json=freeCommit,proto3,oneof"`
 }
 
+type Command_AcceptTip struct {
+	AcceptTip *CommitOrder `protobuf:"bytes,8600,opt,name=accept_tip,json=acceptTip,proto3,oneof"`
+}
+
 type Command_BeginRound struct {
 	BeginRound *BeginRound `protobuf:"bytes,522,opt,name=begin_round,json=beginRound,proto3,oneof"`
 }
@@ -1394,6 +1408,8 @@ func (*Command_Rebuild) isCommand_Kind() {}
 func (*Command_HoldCommit) isCommand_Kind() {}
 
 func (*Command_FreeCommit) isCommand_Kind() {}
+
+func (*Command_AcceptTip) isCommand_Kind() {}
 
 func (*Command_BeginRound) isCommand_Kind() {}
 
@@ -3221,8 +3237,11 @@ type ServiceRecord struct {
 	// The service file has named another branch since the head was seen. That is an order to drop the commits which it lacks.
 	HeadOfOtherBranch bool `protobuf:"varint,930,opt,name=head_of_other_branch,json=headOfOtherBranch,proto3" json:"head_of_other_branch,omitempty"`
 	// The fleet time at which a builder found the head missing from the branch, unless one has seen it there since.
-	HeadDoubtedMs int64        `protobuf:"varint,931,opt,name=head_doubted_ms,json=headDoubtedMs,proto3" json:"head_doubted_ms,omitempty"`
-	BadFindings   *BadFindings `protobuf:"bytes,6300,opt,name=bad_findings,json=badFindings,proto3" json:"bad_findings,omitempty"`
+	HeadDoubtedMs int64 `protobuf:"varint,931,opt,name=head_doubted_ms,json=headDoubtedMs,proto3" json:"head_doubted_ms,omitempty"`
+	// Since then: the latest tips that builders have seen in its place, oldest first, and the one that an operator has accepted.
+	WaitingTips []string     `protobuf:"bytes,8610,rep,name=waiting_tips,json=waitingTips,proto3" json:"waiting_tips,omitempty"`
+	AcceptedTip string       `protobuf:"bytes,8611,opt,name=accepted_tip,json=acceptedTip,proto3" json:"accepted_tip,omitempty"`
+	BadFindings *BadFindings `protobuf:"bytes,6300,opt,name=bad_findings,json=badFindings,proto3" json:"bad_findings,omitempty"`
 	// Under ignore_silent, if the newest rollout that opened a wave in the first stage has stopped short of its last.
 	EarlyWaves *EarlyWaves `protobuf:"bytes,6301,opt,name=early_waves,json=earlyWaves,proto3" json:"early_waves,omitempty"`
 	// The entry that accepted the newest rollout.
@@ -3415,6 +3434,20 @@ func (x *ServiceRecord) GetHeadDoubtedMs() int64 {
 		return x.HeadDoubtedMs
 	}
 	return 0
+}
+
+func (x *ServiceRecord) GetWaitingTips() []string {
+	if x != nil {
+		return x.WaitingTips
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetAcceptedTip() string {
+	if x != nil {
+		return x.AcceptedTip
+	}
+	return ""
 }
 
 func (x *ServiceRecord) GetBadFindings() *BadFindings {
@@ -5622,7 +5655,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xc3&\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x80'\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -5698,7 +5731,9 @@ const file_log_proto_rawDesc = "" +
 	"\vhold_commit\x18\x88\x04 \x01(\v2\x19.fleetwave.v1.CommitOrderH\x00R\n" +
 	"holdCommit\x12=\n" +
 	"\vfree_commit\x18\x89\x04 \x01(\v2\x19.fleetwave.v1.CommitOrderH\x00R\n" +
-	"freeCommit\x12<\n" +
+	"freeCommit\x12;\n" +
+	"\n" +
+	"accept_tip\x18\x98C \x01(\v2\x19.fleetwave.v1.CommitOrderH\x00R\tacceptTip\x12<\n" +
 	"\vbegin_round\x18\x8a\x04 \x01(\v2\x18.fleetwave.v1.BeginRoundH\x00R\n" +
 	"beginRound\x129\n" +
 	"\apublish\x18\xe6\x01 \x01(\v2\x1c.fleetwave.v1.PublishRequestH\x00R\apublish\x12<\n" +
@@ -5926,7 +5961,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xb2\x17\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xfa\x17\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x122\n" +
 	"\bunshared\x18\x99C \x01(\v2\x15.fleetwave.v1.ReleaseR\bunshared\x12)\n" +
@@ -5937,7 +5972,9 @@ const file_log_proto_rawDesc = "" +
 	"endedIndex\x12&\n" +
 	"\x0erollback_epoch\x18\xbd\x02 \x01(\x04R\rrollbackEpoch\x120\n" +
 	"\x14head_of_other_branch\x18\xa2\a \x01(\bR\x11headOfOtherBranch\x12'\n" +
-	"\x0fhead_doubted_ms\x18\xa3\a \x01(\x03R\rheadDoubtedMs\x12=\n" +
+	"\x0fhead_doubted_ms\x18\xa3\a \x01(\x03R\rheadDoubtedMs\x12\"\n" +
+	"\fwaiting_tips\x18\xa2C \x03(\tR\vwaitingTips\x12\"\n" +
+	"\faccepted_tip\x18\xa3C \x01(\tR\vacceptedTip\x12=\n" +
 	"\fbad_findings\x18\x9c1 \x01(\v2\x19.fleetwave.v1.BadFindingsR\vbadFindings\x12:\n" +
 	"\vearly_waves\x18\x9d1 \x01(\v2\x18.fleetwave.v1.EarlyWavesR\n" +
 	"earlyWaves\x12&\n" +
@@ -6297,122 +6334,123 @@ var file_log_proto_depIdxs = []int32{
 	69,  // 34: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
 	70,  // 35: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
 	70,  // 36: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
-	38,  // 37: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	71,  // 38: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	13,  // 39: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	72,  // 40: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	26,  // 41: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	73,  // 42: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	9,   // 43: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	10,  // 44: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	11,  // 45: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	14,  // 46: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	13,  // 47: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	74,  // 48: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	75,  // 49: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	76,  // 50: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	15,  // 51: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	16,  // 52: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	17,  // 53: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	32,  // 54: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	51,  // 55: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	77,  // 56: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	29,  // 57: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	78,  // 58: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	78,  // 59: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	40,  // 60: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
-	12,  // 61: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	51,  // 62: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	53,  // 63: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 64: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	51,  // 65: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	79,  // 66: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	49,  // 67: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	80,  // 68: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	42,  // 69: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	49,  // 70: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	43,  // 71: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	81,  // 72: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	44,  // 73: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	45,  // 74: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	16,  // 75: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	46,  // 76: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	49,  // 77: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	49,  // 78: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	82,  // 79: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	83,  // 80: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 81: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	49,  // 82: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	51,  // 83: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 84: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	53,  // 85: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	22,  // 86: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	35,  // 87: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	84,  // 88: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	84,  // 89: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	63,  // 90: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	85,  // 91: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 92: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	36,  // 93: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	86,  // 94: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	60,  // 95: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	52,  // 96: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	40,  // 97: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	41,  // 98: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	87,  // 99: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	88,  // 100: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	66,  // 101: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	34,  // 102: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	89,  // 103: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 104: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	39,  // 105: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	23,  // 106: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	24,  // 107: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	47,  // 108: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	33,  // 109: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	33,  // 110: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	20,  // 111: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	32,  // 112: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	19,  // 113: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	90,  // 114: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18,  // 115: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	91,  // 116: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	31,  // 117: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	27,  // 118: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	25,  // 119: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	25,  // 120: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	37,  // 121: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	82,  // 122: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	60,  // 123: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	86,  // 124: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	92,  // 125: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	63,  // 126: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	93,  // 127: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	48,  // 128: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	92,  // 129: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	86,  // 130: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 131: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	86,  // 132: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	86,  // 133: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	49,  // 134: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	90,  // 135: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	91,  // 136: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	89,  // 137: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	89,  // 138: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	81,  // 139: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	49,  // 140: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	94,  // 141: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	51,  // 142: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	95,  // 143: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	89,  // 144: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	96,  // 145: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	90,  // 146: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	86,  // 147: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	148, // [148:148] is the sub-list for method output_type
-	148, // [148:148] is the sub-list for method input_type
-	148, // [148:148] is the sub-list for extension type_name
-	148, // [148:148] is the sub-list for extension extendee
-	0,   // [0:148] is the sub-list for field type_name
+	70,  // 37: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
+	38,  // 38: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	71,  // 39: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	13,  // 40: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	72,  // 41: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	26,  // 42: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	73,  // 43: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	9,   // 44: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	10,  // 45: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	11,  // 46: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	14,  // 47: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	13,  // 48: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	74,  // 49: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	75,  // 50: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	76,  // 51: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	15,  // 52: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	16,  // 53: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	17,  // 54: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	32,  // 55: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	51,  // 56: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	77,  // 57: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	29,  // 58: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	78,  // 59: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	78,  // 60: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	40,  // 61: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	12,  // 62: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	51,  // 63: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	53,  // 64: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 65: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	51,  // 66: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	79,  // 67: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	49,  // 68: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	80,  // 69: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	42,  // 70: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	49,  // 71: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	43,  // 72: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	81,  // 73: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	44,  // 74: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	45,  // 75: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	16,  // 76: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	46,  // 77: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	49,  // 78: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	49,  // 79: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	82,  // 80: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	83,  // 81: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 82: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	49,  // 83: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	51,  // 84: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 85: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	53,  // 86: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	22,  // 87: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	35,  // 88: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	84,  // 89: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	84,  // 90: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	63,  // 91: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	85,  // 92: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 93: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	36,  // 94: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	86,  // 95: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	60,  // 96: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	52,  // 97: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	40,  // 98: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	41,  // 99: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	87,  // 100: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	88,  // 101: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	66,  // 102: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	34,  // 103: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	89,  // 104: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 105: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	39,  // 106: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	23,  // 107: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	24,  // 108: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	47,  // 109: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	33,  // 110: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	33,  // 111: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	20,  // 112: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	32,  // 113: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	19,  // 114: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	90,  // 115: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18,  // 116: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	91,  // 117: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	31,  // 118: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	27,  // 119: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	25,  // 120: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	25,  // 121: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	37,  // 122: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	82,  // 123: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	60,  // 124: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	86,  // 125: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	92,  // 126: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	63,  // 127: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	93,  // 128: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	48,  // 129: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	92,  // 130: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	86,  // 131: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 132: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	86,  // 133: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	86,  // 134: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	49,  // 135: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	90,  // 136: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	91,  // 137: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	89,  // 138: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	89,  // 139: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	81,  // 140: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	49,  // 141: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	94,  // 142: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	51,  // 143: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	95,  // 144: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	89,  // 145: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	96,  // 146: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	90,  // 147: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	86,  // 148: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	149, // [149:149] is the sub-list for method output_type
+	149, // [149:149] is the sub-list for method input_type
+	149, // [149:149] is the sub-list for extension type_name
+	149, // [149:149] is the sub-list for extension extendee
+	0,   // [0:149] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6460,6 +6498,7 @@ func file_log_proto_init() {
 		(*Command_Rebuild)(nil),
 		(*Command_HoldCommit)(nil),
 		(*Command_FreeCommit)(nil),
+		(*Command_AcceptTip)(nil),
 		(*Command_BeginRound)(nil),
 		(*Command_Publish)(nil),
 		(*Command_BeginIncident)(nil),

@@ -93,6 +93,8 @@ const (
 	ControlHoldCommitProcedure = "/fleetwave.v1.Control/HoldCommit"
 	// ControlFreeCommitProcedure is the fully-qualified name of the Control's FreeCommit RPC.
 	ControlFreeCommitProcedure = "/fleetwave.v1.Control/FreeCommit"
+	// ControlAcceptTipProcedure is the fully-qualified name of the Control's AcceptTip RPC.
+	ControlAcceptTipProcedure = "/fleetwave.v1.Control/AcceptTip"
 	// ControlPublishProcedure is the fully-qualified name of the Control's Publish RPC.
 	ControlPublishProcedure = "/fleetwave.v1.Control/Publish"
 	// ControlListHostsProcedure is the fully-qualified name of the Control's ListHosts RPC.
@@ -206,6 +208,8 @@ type ControlClient interface {
 	HoldCommit(context.Context, *api.CommitOrder) (*api.Done, error)
 	// Ends a commit's hold, whatever caused it. Its tree must still pass the canaries.
 	FreeCommit(context.Context, *api.CommitOrder) (*api.Done, error)
+	// Lets builders follow the branch to a tip that is no plain fast-forward. The commits that it lacks are dropped.
+	AcceptTip(context.Context, *api.CommitOrder) (*api.Done, error)
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
 	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
@@ -397,6 +401,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("FreeCommit")),
 			connect.WithClientOptions(opts...),
 		),
+		acceptTip: connect.NewClient[api.CommitOrder, api.Done](
+			httpClient,
+			baseURL+ControlAcceptTipProcedure,
+			connect.WithSchema(controlMethods.ByName("AcceptTip")),
+			connect.WithClientOptions(opts...),
+		),
 		publish: connect.NewClient[api.PublishRequest, api.Done](
 			httpClient,
 			baseURL+ControlPublishProcedure,
@@ -540,6 +550,7 @@ type controlClient struct {
 	rebuild          *connect.Client[api.RebuildRequest, api.Done]
 	holdCommit       *connect.Client[api.CommitOrder, api.Done]
 	freeCommit       *connect.Client[api.CommitOrder, api.Done]
+	acceptTip        *connect.Client[api.CommitOrder, api.Done]
 	publish          *connect.Client[api.PublishRequest, api.Done]
 	listHosts        *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
 	changeNode       *connect.Client[api.ChangeNodeRequest, api.Node]
@@ -777,6 +788,15 @@ func (c *controlClient) FreeCommit(ctx context.Context, req *api.CommitOrder) (*
 	return nil, err
 }
 
+// AcceptTip calls fleetwave.v1.Control.AcceptTip.
+func (c *controlClient) AcceptTip(ctx context.Context, req *api.CommitOrder) (*api.Done, error) {
+	response, err := c.acceptTip.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Publish calls fleetwave.v1.Control.Publish.
 func (c *controlClient) Publish(ctx context.Context, req *api.PublishRequest) (*api.Done, error) {
 	response, err := c.publish.CallUnary(ctx, connect.NewRequest(req))
@@ -979,6 +999,8 @@ type ControlHandler interface {
 	HoldCommit(context.Context, *api.CommitOrder) (*api.Done, error)
 	// Ends a commit's hold, whatever caused it. Its tree must still pass the canaries.
 	FreeCommit(context.Context, *api.CommitOrder) (*api.Done, error)
+	// Lets builders follow the branch to a tip that is no plain fast-forward. The commits that it lacks are dropped.
+	AcceptTip(context.Context, *api.CommitOrder) (*api.Done, error)
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
 	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
@@ -1166,6 +1188,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("FreeCommit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlAcceptTipHandler := connect.NewUnaryHandlerSimple(
+		ControlAcceptTipProcedure,
+		svc.AcceptTip,
+		connect.WithSchema(controlMethods.ByName("AcceptTip")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlPublishHandler := connect.NewUnaryHandlerSimple(
 		ControlPublishProcedure,
 		svc.Publish,
@@ -1330,6 +1358,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlHoldCommitHandler.ServeHTTP(w, r)
 		case ControlFreeCommitProcedure:
 			controlFreeCommitHandler.ServeHTTP(w, r)
+		case ControlAcceptTipProcedure:
+			controlAcceptTipHandler.ServeHTTP(w, r)
 		case ControlPublishProcedure:
 			controlPublishHandler.ServeHTTP(w, r)
 		case ControlListHostsProcedure:
@@ -1471,6 +1501,10 @@ func (UnimplementedControlHandler) HoldCommit(context.Context, *api.CommitOrder)
 
 func (UnimplementedControlHandler) FreeCommit(context.Context, *api.CommitOrder) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.FreeCommit is not implemented"))
+}
+
+func (UnimplementedControlHandler) AcceptTip(context.Context, *api.CommitOrder) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.AcceptTip is not implemented"))
 }
 
 func (UnimplementedControlHandler) Publish(context.Context, *api.PublishRequest) (*api.Done, error) {
