@@ -2067,7 +2067,9 @@ type OpenWave struct {
 	// What the comparisons found at the end of the previous wave.
 	Findings []string `protobuf:"bytes,4,rep,name=findings,proto3" json:"findings,omitempty"`
 	// For the wave that is already open: failures have interrupted its bake, and it must be reached again.
-	RestartBake   bool `protobuf:"varint,5,opt,name=restart_bake,json=restartBake,proto3" json:"restart_bake,omitempty"`
+	RestartBake bool `protobuf:"varint,5,opt,name=restart_bake,json=restartBake,proto3" json:"restart_bake,omitempty"`
+	// Set if the rollout has comparisons, and no baseline on record yet.
+	Baseline      *Baseline `protobuf:"bytes,8400,opt,name=baseline,proto3" json:"baseline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2135,6 +2137,13 @@ func (x *OpenWave) GetRestartBake() bool {
 		return x.RestartBake
 	}
 	return false
+}
+
+func (x *OpenWave) GetBaseline() *Baseline {
+	if x != nil {
+		return x.Baseline
+	}
+	return nil
 }
 
 type ReachWave struct {
@@ -3242,6 +3251,8 @@ type ServiceRecord struct {
 	WaitingTips []string     `protobuf:"bytes,8610,rep,name=waiting_tips,json=waitingTips,proto3" json:"waiting_tips,omitempty"`
 	AcceptedTip string       `protobuf:"bytes,8611,opt,name=accepted_tip,json=acceptedTip,proto3" json:"accepted_tip,omitempty"`
 	BadFindings *BadFindings `protobuf:"bytes,6300,opt,name=bad_findings,json=badFindings,proto3" json:"bad_findings,omitempty"`
+	// One for each stage whose rollouts have had comparisons.
+	Baselines []*Baseline `protobuf:"bytes,8400,rep,name=baselines,proto3" json:"baselines,omitempty"`
 	// Under ignore_silent, if the newest rollout that opened a wave in the first stage has stopped short of its last.
 	EarlyWaves *EarlyWaves `protobuf:"bytes,6301,opt,name=early_waves,json=earlyWaves,proto3" json:"early_waves,omitempty"`
 	// The entry that accepted the newest rollout.
@@ -3453,6 +3464,13 @@ func (x *ServiceRecord) GetAcceptedTip() string {
 func (x *ServiceRecord) GetBadFindings() *BadFindings {
 	if x != nil {
 		return x.BadFindings
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetBaselines() []*Baseline {
+	if x != nil {
+		return x.Baselines
 	}
 	return nil
 }
@@ -5357,6 +5375,159 @@ func (x *BadFindings) GetComparisons() []string {
 	return nil
 }
 
+// How a stage's stable release did while it ran alone. A last wave has no old hosts, and is compared with this.
+type Baseline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stage uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	// The newest rollout that has been compared with it.
+	Rollout string `protobuf:"bytes,2,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// The id of the stable release.
+	Release string `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"`
+	Taken   *Stamp `protobuf:"bytes,4,opt,name=taken,proto3" json:"taken,omitempty"`
+	// One for each comparison that has a max_ratio.
+	Figures       []*Figure `protobuf:"bytes,5,rep,name=figures,proto3" json:"figures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Baseline) Reset() {
+	*x = Baseline{}
+	mi := &file_log_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Baseline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Baseline) ProtoMessage() {}
+
+func (x *Baseline) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Baseline.ProtoReflect.Descriptor instead.
+func (*Baseline) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Baseline) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *Baseline) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *Baseline) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Baseline) GetTaken() *Stamp {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
+func (x *Baseline) GetFigures() []*Figure {
+	if x != nil {
+		return x.Figures
+	}
+	return nil
+}
+
+// What one query gave for a stable release.
+type Figure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A digest of the query and of where it is sent.
+	Query string `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
+	// Absent if the server said that it has no data.
+	Value *float64 `protobuf:"fixed64,2,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	// What $window was.
+	WindowMs int64 `protobuf:"varint,3,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
+	// There was no data, and most hosts could not run the release. So there is nothing to compare with, as in a first rollout.
+	ReleaseWasDown bool `protobuf:"varint,4,opt,name=release_was_down,json=releaseWasDown,proto3" json:"release_was_down,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Figure) Reset() {
+	*x = Figure{}
+	mi := &file_log_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Figure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Figure) ProtoMessage() {}
+
+func (x *Figure) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Figure.ProtoReflect.Descriptor instead.
+func (*Figure) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Figure) GetQuery() string {
+	if x != nil {
+		return x.Query
+	}
+	return ""
+}
+
+func (x *Figure) GetValue() float64 {
+	if x != nil && x.Value != nil {
+		return *x.Value
+	}
+	return 0
+}
+
+func (x *Figure) GetWindowMs() int64 {
+	if x != nil {
+		return x.WindowMs
+	}
+	return 0
+}
+
+func (x *Figure) GetReleaseWasDown() bool {
+	if x != nil {
+		return x.ReleaseWasDown
+	}
+	return false
+}
+
 // The hosts that a rollout has given a build before its last wave.
 type EarlyWaves struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5368,7 +5539,7 @@ type EarlyWaves struct {
 
 func (x *EarlyWaves) Reset() {
 	*x = EarlyWaves{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5380,7 +5551,7 @@ func (x *EarlyWaves) String() string {
 func (*EarlyWaves) ProtoMessage() {}
 
 func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5393,7 +5564,7 @@ func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlyWaves.ProtoReflect.Descriptor instead.
 func (*EarlyWaves) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *EarlyWaves) GetBuild() string {
@@ -5424,7 +5595,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5436,7 +5607,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5496,7 +5667,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5508,7 +5679,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5588,7 +5759,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5600,7 +5771,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5832,13 +6003,14 @@ const file_log_proto_rawDesc = "" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\abecause\x18\x02 \x01(\tR\abecause\x12#\n" +
 	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x14\n" +
-	"\x05cargo\x18\x04 \x01(\tR\x05cargo\"\x94\x01\n" +
+	"\x05cargo\x18\x04 \x01(\tR\x05cargo\"\xc9\x01\n" +
 	"\bOpenWave\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x12\n" +
 	"\x04wave\x18\x02 \x01(\rR\x04wave\x12\x1b\n" +
 	"\tadd_hosts\x18\x03 \x01(\fR\baddHosts\x12\x1a\n" +
 	"\bfindings\x18\x04 \x03(\tR\bfindings\x12!\n" +
-	"\frestart_bake\x18\x05 \x01(\bR\vrestartBake\"U\n" +
+	"\frestart_bake\x18\x05 \x01(\bR\vrestartBake\x123\n" +
+	"\bbaseline\x18\xd0A \x01(\v2\x16.fleetwave.v1.BaselineR\bbaseline\"U\n" +
 	"\tReachWave\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x12\n" +
 	"\x04wave\x18\x02 \x01(\rR\x04wave\x12\x1a\n" +
@@ -5961,7 +6133,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xfa\x17\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xb1\x18\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x122\n" +
 	"\bunshared\x18\x99C \x01(\v2\x15.fleetwave.v1.ReleaseR\bunshared\x12)\n" +
@@ -5975,7 +6147,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0fhead_doubted_ms\x18\xa3\a \x01(\x03R\rheadDoubtedMs\x12\"\n" +
 	"\fwaiting_tips\x18\xa2C \x03(\tR\vwaitingTips\x12\"\n" +
 	"\faccepted_tip\x18\xa3C \x01(\tR\vacceptedTip\x12=\n" +
-	"\fbad_findings\x18\x9c1 \x01(\v2\x19.fleetwave.v1.BadFindingsR\vbadFindings\x12:\n" +
+	"\fbad_findings\x18\x9c1 \x01(\v2\x19.fleetwave.v1.BadFindingsR\vbadFindings\x125\n" +
+	"\tbaselines\x18\xd0A \x03(\v2\x16.fleetwave.v1.BaselineR\tbaselines\x12:\n" +
 	"\vearly_waves\x18\x9d1 \x01(\v2\x18.fleetwave.v1.EarlyWavesR\n" +
 	"earlyWaves\x12&\n" +
 	"\x0eaccepted_index\x18\xe4\x05 \x01(\x04R\racceptedIndex\x12-\n" +
@@ -6177,7 +6350,19 @@ const file_log_proto_rawDesc = "" +
 	"\x06before\x18\x02 \x01(\tR\x06before\"I\n" +
 	"\vBadFindings\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12 \n" +
-	"\vcomparisons\x18\x02 \x03(\tR\vcomparisons\"8\n" +
+	"\vcomparisons\x18\x02 \x03(\tR\vcomparisons\"\xaf\x01\n" +
+	"\bBaseline\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
+	"\arollout\x18\x02 \x01(\tR\arollout\x12\x18\n" +
+	"\arelease\x18\x03 \x01(\tR\arelease\x12)\n" +
+	"\x05taken\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\x05taken\x12.\n" +
+	"\afigures\x18\x05 \x03(\v2\x14.fleetwave.v1.FigureR\afigures\"\x8a\x01\n" +
+	"\x06Figure\x12\x14\n" +
+	"\x05query\x18\x01 \x01(\tR\x05query\x12\x19\n" +
+	"\x05value\x18\x02 \x01(\x01H\x00R\x05value\x88\x01\x01\x12\x1b\n" +
+	"\twindow_ms\x18\x03 \x01(\x03R\bwindowMs\x12(\n" +
+	"\x10release_was_down\x18\x04 \x01(\bR\x0ereleaseWasDownB\b\n" +
+	"\x06_value\"8\n" +
 	"\n" +
 	"EarlyWaves\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x14\n" +
@@ -6196,7 +6381,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -6239,218 +6424,224 @@ var file_log_proto_goTypes = []any{
 	(*BeginRound)(nil),              // 38: fleetwave.v1.BeginRound
 	(*DroppedHold)(nil),             // 39: fleetwave.v1.DroppedHold
 	(*BadFindings)(nil),             // 40: fleetwave.v1.BadFindings
-	(*EarlyWaves)(nil),              // 41: fleetwave.v1.EarlyWaves
-	nil,                             // 42: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 43: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 44: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 45: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 46: fleetwave.v1.CanaryRound.Side
-	nil,                             // 47: fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	nil,                             // 48: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 49: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 50: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 51: fleetwave.v1.Node
-	(*Goal)(nil),                    // 52: fleetwave.v1.Goal
-	(*MemberList)(nil),              // 53: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 54: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 55: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 56: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 57: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 58: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 59: fleetwave.v1.Keys
-	(*Service)(nil),                 // 60: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 61: fleetwave.v1.ServiceOrder
-	(*KeepRequest)(nil),             // 62: fleetwave.v1.KeepRequest
-	(*Secret)(nil),                  // 63: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 64: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 65: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 66: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 67: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 68: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 69: fleetwave.v1.RebuildRequest
-	(*CommitOrder)(nil),             // 70: fleetwave.v1.CommitOrder
-	(*PublishRequest)(nil),          // 71: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 72: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 73: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 74: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 75: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 76: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 77: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 78: fleetwave.v1.Done
-	(Role)(0),                       // 79: fleetwave.v1.Role
-	(*Selector)(nil),                // 80: fleetwave.v1.Selector
-	(Cause)(0),                      // 81: fleetwave.v1.Cause
-	(*Run)(nil),                     // 82: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 83: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 84: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 85: fleetwave.v1.Access
-	(*Release)(nil),                 // 86: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 87: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 88: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 89: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 90: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 91: fleetwave.v1.Incident
-	(*Proposal)(nil),                // 92: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 93: fleetwave.v1.Source
-	(*ApplyServiceResponse)(nil),    // 94: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 95: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 96: fleetwave.v1.CanaryRun.Result
+	(*Baseline)(nil),                // 41: fleetwave.v1.Baseline
+	(*Figure)(nil),                  // 42: fleetwave.v1.Figure
+	(*EarlyWaves)(nil),              // 43: fleetwave.v1.EarlyWaves
+	nil,                             // 44: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 45: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 46: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 47: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 48: fleetwave.v1.CanaryRound.Side
+	nil,                             // 49: fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	nil,                             // 50: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 51: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 52: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 53: fleetwave.v1.Node
+	(*Goal)(nil),                    // 54: fleetwave.v1.Goal
+	(*MemberList)(nil),              // 55: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 56: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 57: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 58: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 59: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 60: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 61: fleetwave.v1.Keys
+	(*Service)(nil),                 // 62: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 63: fleetwave.v1.ServiceOrder
+	(*KeepRequest)(nil),             // 64: fleetwave.v1.KeepRequest
+	(*Secret)(nil),                  // 65: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 66: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 67: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 68: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 69: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 70: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 71: fleetwave.v1.RebuildRequest
+	(*CommitOrder)(nil),             // 72: fleetwave.v1.CommitOrder
+	(*PublishRequest)(nil),          // 73: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 74: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 75: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 76: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 77: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 78: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 79: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 80: fleetwave.v1.Done
+	(Role)(0),                       // 81: fleetwave.v1.Role
+	(*Selector)(nil),                // 82: fleetwave.v1.Selector
+	(Cause)(0),                      // 83: fleetwave.v1.Cause
+	(*Run)(nil),                     // 84: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 85: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 86: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 87: fleetwave.v1.Access
+	(*Release)(nil),                 // 88: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 89: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 90: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 91: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 92: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 93: fleetwave.v1.Incident
+	(*Proposal)(nil),                // 94: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 95: fleetwave.v1.Source
+	(*ApplyServiceResponse)(nil),    // 96: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 97: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 98: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	49,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	49,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	50,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	51,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	51,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	51,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	52,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	53,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
 	35,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
-	52,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	54,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
 	2,   // 7: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	53,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	55,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 9: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	51,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	51,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	54,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	53,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	53,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	56,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 13: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	55,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	56,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	57,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	58,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	59,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	60,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	61,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	61,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	61,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	62,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	63,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	64,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	57,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	58,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	59,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	60,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	61,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	62,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	63,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	63,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	63,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	64,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	65,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	66,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
 	30,  // 26: fleetwave.v1.Command.rotate:type_name -> fleetwave.v1.Rotate
-	65,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	67,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 28: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	66,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	67,  // 30: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	68,  // 31: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	68,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	69,  // 30: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	70,  // 31: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	8,   // 32: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
 	8,   // 33: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	69,  // 34: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	70,  // 35: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
-	70,  // 36: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
-	70,  // 37: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
+	71,  // 34: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	72,  // 35: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	72,  // 36: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	72,  // 37: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
 	38,  // 38: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	71,  // 39: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	73,  // 39: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
 	13,  // 40: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	72,  // 41: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	74,  // 41: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
 	26,  // 42: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	73,  // 43: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	75,  // 43: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	9,   // 44: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	10,  // 45: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	11,  // 46: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
 	14,  // 47: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
 	13,  // 48: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	74,  // 49: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	75,  // 50: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	76,  // 51: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	76,  // 49: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	77,  // 50: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	78,  // 51: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	15,  // 52: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
 	16,  // 53: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
 	17,  // 54: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
 	32,  // 55: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	51,  // 56: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	77,  // 57: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	53,  // 56: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	79,  // 57: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
 	29,  // 58: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	78,  // 59: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	78,  // 60: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	80,  // 59: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	80,  // 60: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
 	40,  // 61: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
 	12,  // 62: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	51,  // 63: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	53,  // 64: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	53,  // 63: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	55,  // 64: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
 	4,   // 65: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	51,  // 66: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	79,  // 67: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	49,  // 68: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	80,  // 69: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	42,  // 70: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	49,  // 71: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	43,  // 72: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	81,  // 73: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	44,  // 74: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	45,  // 75: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	16,  // 76: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	46,  // 77: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	49,  // 78: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	49,  // 79: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	82,  // 80: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	83,  // 81: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 82: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	49,  // 83: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	51,  // 84: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 85: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	53,  // 86: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	22,  // 87: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	35,  // 88: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	84,  // 89: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	84,  // 90: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	63,  // 91: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	85,  // 92: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 93: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	36,  // 94: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	86,  // 95: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	60,  // 96: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	52,  // 97: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	40,  // 98: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	41,  // 99: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	87,  // 100: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	88,  // 101: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	66,  // 102: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	34,  // 103: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	89,  // 104: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 105: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	39,  // 106: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	23,  // 107: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	24,  // 108: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	47,  // 109: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	33,  // 110: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	33,  // 111: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	20,  // 112: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	32,  // 113: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	19,  // 114: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	90,  // 115: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18,  // 116: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	91,  // 117: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	31,  // 118: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	27,  // 119: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	25,  // 120: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	25,  // 121: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	37,  // 122: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	82,  // 123: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	60,  // 124: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	86,  // 125: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	92,  // 126: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	63,  // 127: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	93,  // 128: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	48,  // 129: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	92,  // 130: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	86,  // 131: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 132: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	86,  // 133: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	86,  // 134: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	49,  // 135: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	90,  // 136: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	91,  // 137: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	89,  // 138: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	89,  // 139: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	81,  // 140: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	49,  // 141: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	94,  // 142: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	51,  // 143: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	95,  // 144: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	89,  // 145: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	96,  // 146: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	90,  // 147: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	86,  // 148: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	149, // [149:149] is the sub-list for method output_type
-	149, // [149:149] is the sub-list for method input_type
-	149, // [149:149] is the sub-list for extension type_name
-	149, // [149:149] is the sub-list for extension extendee
-	0,   // [0:149] is the sub-list for field type_name
+	53,  // 66: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	81,  // 67: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	51,  // 68: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	82,  // 69: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	44,  // 70: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	51,  // 71: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	41,  // 72: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
+	45,  // 73: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	83,  // 74: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	46,  // 75: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	47,  // 76: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	16,  // 77: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	48,  // 78: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	51,  // 79: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	51,  // 80: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	84,  // 81: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	85,  // 82: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 83: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	51,  // 84: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	53,  // 85: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 86: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	55,  // 87: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	22,  // 88: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	35,  // 89: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	86,  // 90: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	86,  // 91: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	65,  // 92: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	87,  // 93: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 94: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	36,  // 95: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	88,  // 96: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	62,  // 97: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	54,  // 98: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	40,  // 99: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	41,  // 100: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
+	43,  // 101: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	89,  // 102: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	90,  // 103: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	68,  // 104: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	34,  // 105: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	91,  // 106: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 107: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	39,  // 108: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	23,  // 109: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	24,  // 110: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	49,  // 111: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	33,  // 112: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	33,  // 113: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	20,  // 114: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	32,  // 115: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	19,  // 116: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	92,  // 117: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18,  // 118: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	93,  // 119: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	31,  // 120: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	27,  // 121: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	25,  // 122: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	25,  // 123: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	37,  // 124: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	84,  // 125: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	62,  // 126: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	88,  // 127: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	94,  // 128: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	65,  // 129: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	95,  // 130: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	50,  // 131: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	94,  // 132: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	88,  // 133: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 134: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	88,  // 135: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	88,  // 136: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	51,  // 137: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	92,  // 138: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	93,  // 139: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	91,  // 140: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	91,  // 141: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	83,  // 142: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	51,  // 143: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	96,  // 144: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	53,  // 145: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	97,  // 146: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	91,  // 147: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	51,  // 148: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	42,  // 149: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	98,  // 150: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	92,  // 151: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	88,  // 152: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	153, // [153:153] is the sub-list for method output_type
+	153, // [153:153] is the sub-list for method input_type
+	153, // [153:153] is the sub-list for extension type_name
+	153, // [153:153] is the sub-list for extension extendee
+	0,   // [0:153] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6532,13 +6723,14 @@ func file_log_proto_init() {
 		(*Command_KeepHome)(nil),
 	}
 	file_log_proto_msgTypes[1].OneofWrappers = []any{}
+	file_log_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
