@@ -586,6 +586,60 @@ func (CanaryRun_Result) EnumDescriptor() ([]byte, []int) {
 	return file_fleet_proto_rawDescGZIP(), []int{28, 0}
 }
 
+type Build_Readiness int32
+
+const (
+	Build_READINESS_UNSPECIFIED Build_Readiness = 0
+	Build_READINESS_NOT_READY   Build_Readiness = 1
+	// Stores of two regions have it, and the leader is in touch with them.
+	Build_READINESS_READY Build_Readiness = 2
+	// It was ready, but it takes a store that is out of reach to make two regions. That store may be reconnecting, or may be gone.
+	Build_READINESS_UNKNOWN Build_Readiness = 3
+)
+
+// Enum value maps for Build_Readiness.
+var (
+	Build_Readiness_name = map[int32]string{
+		0: "READINESS_UNSPECIFIED",
+		1: "READINESS_NOT_READY",
+		2: "READINESS_READY",
+		3: "READINESS_UNKNOWN",
+	}
+	Build_Readiness_value = map[string]int32{
+		"READINESS_UNSPECIFIED": 0,
+		"READINESS_NOT_READY":   1,
+		"READINESS_READY":       2,
+		"READINESS_UNKNOWN":     3,
+	}
+)
+
+func (x Build_Readiness) Enum() *Build_Readiness {
+	p := new(Build_Readiness)
+	*p = x
+	return p
+}
+
+func (x Build_Readiness) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Build_Readiness) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[10].Descriptor()
+}
+
+func (Build_Readiness) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[10]
+}
+
+func (x Build_Readiness) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Build_Readiness.Descriptor instead.
+func (Build_Readiness) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{32, 0}
+}
+
 type Incident_Kind int32
 
 const (
@@ -620,11 +674,11 @@ func (x Incident_Kind) String() string {
 }
 
 func (Incident_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[10].Descriptor()
+	return file_fleet_proto_enumTypes[11].Descriptor()
 }
 
 func (Incident_Kind) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[10]
+	return &file_fleet_proto_enumTypes[11]
 }
 
 func (x Incident_Kind) Number() protoreflect.EnumNumber {
@@ -678,11 +732,11 @@ func (x Proposal_State) String() string {
 }
 
 func (Proposal_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[11].Descriptor()
+	return file_fleet_proto_enumTypes[12].Descriptor()
 }
 
 func (Proposal_State) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[11]
+	return &file_fleet_proto_enumTypes[12]
 }
 
 func (x Proposal_State) Number() protoreflect.EnumNumber {
@@ -733,11 +787,11 @@ func (x Round_Outcome) String() string {
 }
 
 func (Round_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[12].Descriptor()
+	return file_fleet_proto_enumTypes[13].Descriptor()
 }
 
 func (Round_Outcome) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[12]
+	return &file_fleet_proto_enumTypes[13]
 }
 
 func (x Round_Outcome) Number() protoreflect.EnumNumber {
@@ -794,11 +848,11 @@ func (x Hold_Reason) String() string {
 }
 
 func (Hold_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[13].Descriptor()
+	return file_fleet_proto_enumTypes[14].Descriptor()
 }
 
 func (Hold_Reason) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[13]
+	return &file_fleet_proto_enumTypes[14]
 }
 
 func (x Hold_Reason) Number() protoreflect.EnumNumber {
@@ -860,11 +914,11 @@ func (x Hold_Guard) String() string {
 }
 
 func (Hold_Guard) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[14].Descriptor()
+	return file_fleet_proto_enumTypes[15].Descriptor()
 }
 
 func (Hold_Guard) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[14]
+	return &file_fleet_proto_enumTypes[15]
 }
 
 func (x Hold_Guard) Number() protoreflect.EnumNumber {
@@ -3833,7 +3887,8 @@ type Build struct {
 	SizeBytes    int64                  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	Registered   *Stamp                 `protobuf:"bytes,3,opt,name=registered,proto3" json:"registered,omitempty"`
 	RegisteredBy string                 `protobuf:"bytes,4,opt,name=registered_by,json=registeredBy,proto3" json:"registered_by,omitempty"`
-	// Absent until the build is whole, verified and synced in stores of two regions.
+	// When the build became whole, verified and synced in stores of two regions. Absent while it is known not to be.
+	// Whether it is still so now is for readiness to say.
 	Ready   *Stamp   `protobuf:"bytes,5,opt,name=ready,proto3" json:"ready,omitempty"`
 	Stores  []string `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
 	Service string   `protobuf:"bytes,7,opt,name=service,proto3" json:"service,omitempty"`
@@ -3855,7 +3910,9 @@ type Build struct {
 	// An operator has registered it for no commit, as `ship` does. While that uploads the build, it registers it again every few seconds.
 	ForShip bool `protobuf:"varint,8200,opt,name=for_ship,json=forShip,proto3" json:"for_ship,omitempty"`
 	// The latest few trees from which builders have made these bytes, oldest first.
-	Trees         []*Tree `protobuf:"bytes,8600,rep,name=trees,proto3" json:"trees,omitempty"`
+	Trees []*Tree `protobuf:"bytes,8600,rep,name=trees,proto3" json:"trees,omitempty"`
+	// Only in the answer of GetBuild.
+	Readiness     Build_Readiness `protobuf:"varint,8700,opt,name=readiness,proto3,enum=fleetwave.v1.Build_Readiness" json:"readiness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4003,6 +4060,13 @@ func (x *Build) GetTrees() []*Tree {
 		return x.Trees
 	}
 	return nil
+}
+
+func (x *Build) GetReadiness() Build_Readiness {
+	if x != nil {
+		return x.Readiness
+	}
+	return Build_READINESS_UNSPECIFIED
 }
 
 // A build and the way to run it. This is what a host activates.
@@ -6152,7 +6216,9 @@ type Commit struct {
 	// Its build was made by other commands than the source now has, while it was rolling out.
 	BuiltOtherwise bool `protobuf:"varint,6401,opt,name=built_otherwise,json=builtOtherwise,proto3" json:"built_otherwise,omitempty"`
 	// What its Depends-On trailers name that is no earlier commit or merged request of the branch, and so holds nothing back.
-	UnknownNeeds  []string `protobuf:"bytes,8600,rep,name=unknown_needs,json=unknownNeeds,proto3" json:"unknown_needs,omitempty"`
+	UnknownNeeds []string `protobuf:"bytes,8600,rep,name=unknown_needs,json=unknownNeeds,proto3" json:"unknown_needs,omitempty"`
+	// Only in a status, a webhook, and a list that asks for it.
+	State         *CommitState `protobuf:"bytes,8700,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6556,6 +6622,13 @@ func (x *Commit) GetBuiltOtherwise() bool {
 func (x *Commit) GetUnknownNeeds() []string {
 	if x != nil {
 		return x.UnknownNeeds
+	}
+	return nil
+}
+
+func (x *Commit) GetState() *CommitState {
+	if x != nil {
+		return x.State
 	}
 	return nil
 }
@@ -7245,7 +7318,7 @@ var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\ffleetwave.v1\"P\n" +
+	"\vfleet.proto\x12\ffleetwave.v1\x1a\x11commitstate.proto\"P\n" +
 	"\x06Signed\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
@@ -7593,7 +7666,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04_maxB\f\n" +
 	"\n" +
 	"_max_ratioB\x10\n" +
-	"\x0e_looks_back_ms\"\xba\x04\n" +
+	"\x0e_looks_back_ms\"\xe5\x05\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -7616,7 +7689,13 @@ const file_fleet_proto_rawDesc = "" +
 	"questioned\x18\x15 \x01(\bB\x02\x18\x01R\n" +
 	"questioned\x12\x1a\n" +
 	"\bfor_ship\x18\x88@ \x01(\bR\aforShip\x12)\n" +
-	"\x05trees\x18\x98C \x03(\v2\x12.fleetwave.v1.TreeR\x05trees\"\xa8\x02\n" +
+	"\x05trees\x18\x98C \x03(\v2\x12.fleetwave.v1.TreeR\x05trees\x12<\n" +
+	"\treadiness\x18\xfcC \x01(\x0e2\x1d.fleetwave.v1.Build.ReadinessR\treadiness\"k\n" +
+	"\tReadiness\x12\x19\n" +
+	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13READINESS_NOT_READY\x10\x01\x12\x13\n" +
+	"\x0fREADINESS_READY\x10\x02\x12\x15\n" +
+	"\x11READINESS_UNKNOWN\x10\x03\"\xa8\x02\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +
@@ -7834,7 +7913,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04pair\x18\v \x01(\bB\x02\x18\x01R\x04pair\x12'\n" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
-	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\x9c\x0f\n" +
+	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xce\x0f\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -7896,7 +7975,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0eprobe_base_seq\x18\x9d1 \x01(\x04R\fprobeBaseSeq\x12$\n" +
 	"\rformer_builds\x18\x802 \x03(\tR\fformerBuilds\x12(\n" +
 	"\x0fbuilt_otherwise\x18\x812 \x01(\bR\x0ebuiltOtherwise\x12$\n" +
-	"\runknown_needs\x18\x98C \x03(\tR\funknownNeeds\"8\n" +
+	"\runknown_needs\x18\x98C \x03(\tR\funknownNeeds\x120\n" +
+	"\x05state\x18\xfcC \x01(\v2\x19.fleetwave.v1.CommitStateR\x05state\"8\n" +
 	"\x04Tree\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\tR\awithout\"\xdd\x05\n" +
@@ -8030,7 +8110,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 15)
+var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 16)
 var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
@@ -8043,225 +8123,229 @@ var file_fleet_proto_goTypes = []any{
 	(Run_Runtime)(0),      // 7: fleetwave.v1.Run.Runtime
 	(Run_Home)(0),         // 8: fleetwave.v1.Run.Home
 	(CanaryRun_Result)(0), // 9: fleetwave.v1.CanaryRun.Result
-	(Incident_Kind)(0),    // 10: fleetwave.v1.Incident.Kind
-	(Proposal_State)(0),   // 11: fleetwave.v1.Proposal.State
-	(Round_Outcome)(0),    // 12: fleetwave.v1.Round.Outcome
-	(Hold_Reason)(0),      // 13: fleetwave.v1.Hold.Reason
-	(Hold_Guard)(0),       // 14: fleetwave.v1.Hold.Guard
-	(*Signed)(nil),        // 15: fleetwave.v1.Signed
-	(*Stamp)(nil),         // 16: fleetwave.v1.Stamp
-	(*Node)(nil),          // 17: fleetwave.v1.Node
-	(*Scope)(nil),         // 18: fleetwave.v1.Scope
-	(*Session)(nil),       // 19: fleetwave.v1.Session
-	(*MemberList)(nil),    // 20: fleetwave.v1.MemberList
-	(*SerialRange)(nil),   // 21: fleetwave.v1.SerialRange
-	(*Keys)(nil),          // 22: fleetwave.v1.Keys
-	(*Envelope)(nil),      // 23: fleetwave.v1.Envelope
-	(*Limits)(nil),        // 24: fleetwave.v1.Limits
-	(*WanLimit)(nil),      // 25: fleetwave.v1.WanLimit
-	(*Service)(nil),       // 26: fleetwave.v1.Service
-	(*RolloutStage)(nil),  // 27: fleetwave.v1.RolloutStage
-	(*Window)(nil),        // 28: fleetwave.v1.Window
-	(*Source)(nil),        // 29: fleetwave.v1.Source
-	(*Forge)(nil),         // 30: fleetwave.v1.Forge
-	(*Run)(nil),           // 31: fleetwave.v1.Run
-	(*Port)(nil),          // 32: fleetwave.v1.Port
-	(*Resources)(nil),     // 33: fleetwave.v1.Resources
-	(*Override)(nil),      // 34: fleetwave.v1.Override
-	(*SecretRef)(nil),     // 35: fleetwave.v1.SecretRef
-	(*Health)(nil),        // 36: fleetwave.v1.Health
-	(*Selector)(nil),      // 37: fleetwave.v1.Selector
-	(*Values)(nil),        // 38: fleetwave.v1.Values
-	(*Policy)(nil),        // 39: fleetwave.v1.Policy
-	(*Amount)(nil),        // 40: fleetwave.v1.Amount
-	(*IgnoreSilent)(nil),  // 41: fleetwave.v1.IgnoreSilent
-	(*Canaries)(nil),      // 42: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 43: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 44: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 45: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 46: fleetwave.v1.Comparison
-	(*Build)(nil),         // 47: fleetwave.v1.Build
-	(*Release)(nil),       // 48: fleetwave.v1.Release
-	(*Stage)(nil),         // 49: fleetwave.v1.Stage
-	(*Goal)(nil),          // 50: fleetwave.v1.Goal
-	(*Stops)(nil),         // 51: fleetwave.v1.Stops
-	(*Assignment)(nil),    // 52: fleetwave.v1.Assignment
-	(*GoodReleases)(nil),  // 53: fleetwave.v1.GoodReleases
-	(*PermitScope)(nil),   // 54: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 55: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 56: fleetwave.v1.Wave
-	(*Ending)(nil),        // 57: fleetwave.v1.Ending
-	(*Incident)(nil),      // 58: fleetwave.v1.Incident
-	(*Notification)(nil),  // 59: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 60: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 61: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 62: fleetwave.v1.Revert
-	(*Proposal)(nil),      // 63: fleetwave.v1.Proposal
-	(*BuildResult)(nil),   // 64: fleetwave.v1.BuildResult
-	(*Commit)(nil),        // 65: fleetwave.v1.Commit
-	(*Tree)(nil),          // 66: fleetwave.v1.Tree
-	(*Trial)(nil),         // 67: fleetwave.v1.Trial
-	(*Round)(nil),         // 68: fleetwave.v1.Round
-	(*Hold)(nil),          // 69: fleetwave.v1.Hold
-	(*HoldOrder)(nil),     // 70: fleetwave.v1.HoldOrder
-	nil,                   // 71: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 72: fleetwave.v1.Scope.ServicesEntry
-	nil,                   // 73: fleetwave.v1.Run.EnvEntry
-	nil,                   // 74: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 75: fleetwave.v1.Run.PortsEntry
-	nil,                   // 76: fleetwave.v1.Override.EnvEntry
-	nil,                   // 77: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 78: fleetwave.v1.Health.HeadersEntry
-	nil,                   // 79: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 80: fleetwave.v1.Comparison.HeadersEntry
-	nil,                   // 81: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                   // 82: fleetwave.v1.Goal.UnchangedSinceEntry
-	(*Round_Side)(nil),    // 83: fleetwave.v1.Round.Side
+	(Build_Readiness)(0),  // 10: fleetwave.v1.Build.Readiness
+	(Incident_Kind)(0),    // 11: fleetwave.v1.Incident.Kind
+	(Proposal_State)(0),   // 12: fleetwave.v1.Proposal.State
+	(Round_Outcome)(0),    // 13: fleetwave.v1.Round.Outcome
+	(Hold_Reason)(0),      // 14: fleetwave.v1.Hold.Reason
+	(Hold_Guard)(0),       // 15: fleetwave.v1.Hold.Guard
+	(*Signed)(nil),        // 16: fleetwave.v1.Signed
+	(*Stamp)(nil),         // 17: fleetwave.v1.Stamp
+	(*Node)(nil),          // 18: fleetwave.v1.Node
+	(*Scope)(nil),         // 19: fleetwave.v1.Scope
+	(*Session)(nil),       // 20: fleetwave.v1.Session
+	(*MemberList)(nil),    // 21: fleetwave.v1.MemberList
+	(*SerialRange)(nil),   // 22: fleetwave.v1.SerialRange
+	(*Keys)(nil),          // 23: fleetwave.v1.Keys
+	(*Envelope)(nil),      // 24: fleetwave.v1.Envelope
+	(*Limits)(nil),        // 25: fleetwave.v1.Limits
+	(*WanLimit)(nil),      // 26: fleetwave.v1.WanLimit
+	(*Service)(nil),       // 27: fleetwave.v1.Service
+	(*RolloutStage)(nil),  // 28: fleetwave.v1.RolloutStage
+	(*Window)(nil),        // 29: fleetwave.v1.Window
+	(*Source)(nil),        // 30: fleetwave.v1.Source
+	(*Forge)(nil),         // 31: fleetwave.v1.Forge
+	(*Run)(nil),           // 32: fleetwave.v1.Run
+	(*Port)(nil),          // 33: fleetwave.v1.Port
+	(*Resources)(nil),     // 34: fleetwave.v1.Resources
+	(*Override)(nil),      // 35: fleetwave.v1.Override
+	(*SecretRef)(nil),     // 36: fleetwave.v1.SecretRef
+	(*Health)(nil),        // 37: fleetwave.v1.Health
+	(*Selector)(nil),      // 38: fleetwave.v1.Selector
+	(*Values)(nil),        // 39: fleetwave.v1.Values
+	(*Policy)(nil),        // 40: fleetwave.v1.Policy
+	(*Amount)(nil),        // 41: fleetwave.v1.Amount
+	(*IgnoreSilent)(nil),  // 42: fleetwave.v1.IgnoreSilent
+	(*Canaries)(nil),      // 43: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 44: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 45: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 46: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 47: fleetwave.v1.Comparison
+	(*Build)(nil),         // 48: fleetwave.v1.Build
+	(*Release)(nil),       // 49: fleetwave.v1.Release
+	(*Stage)(nil),         // 50: fleetwave.v1.Stage
+	(*Goal)(nil),          // 51: fleetwave.v1.Goal
+	(*Stops)(nil),         // 52: fleetwave.v1.Stops
+	(*Assignment)(nil),    // 53: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),  // 54: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),   // 55: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 56: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 57: fleetwave.v1.Wave
+	(*Ending)(nil),        // 58: fleetwave.v1.Ending
+	(*Incident)(nil),      // 59: fleetwave.v1.Incident
+	(*Notification)(nil),  // 60: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 61: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 62: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 63: fleetwave.v1.Revert
+	(*Proposal)(nil),      // 64: fleetwave.v1.Proposal
+	(*BuildResult)(nil),   // 65: fleetwave.v1.BuildResult
+	(*Commit)(nil),        // 66: fleetwave.v1.Commit
+	(*Tree)(nil),          // 67: fleetwave.v1.Tree
+	(*Trial)(nil),         // 68: fleetwave.v1.Trial
+	(*Round)(nil),         // 69: fleetwave.v1.Round
+	(*Hold)(nil),          // 70: fleetwave.v1.Hold
+	(*HoldOrder)(nil),     // 71: fleetwave.v1.HoldOrder
+	nil,                   // 72: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 73: fleetwave.v1.Scope.ServicesEntry
+	nil,                   // 74: fleetwave.v1.Run.EnvEntry
+	nil,                   // 75: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 76: fleetwave.v1.Run.PortsEntry
+	nil,                   // 77: fleetwave.v1.Override.EnvEntry
+	nil,                   // 78: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 79: fleetwave.v1.Health.HeadersEntry
+	nil,                   // 80: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 81: fleetwave.v1.Comparison.HeadersEntry
+	nil,                   // 82: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                   // 83: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Round_Side)(nil),    // 84: fleetwave.v1.Round.Side
+	(*CommitState)(nil),   // 85: fleetwave.v1.CommitState
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	71,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	18,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
-	19,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
+	72,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	19,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
+	20,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
 	0,   // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	72,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
-	17,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	24,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	22,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	17,  // 9: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
-	21,  // 10: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
-	16,  // 11: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	23,  // 12: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	25,  // 13: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	29,  // 14: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	31,  // 15: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	37,  // 16: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	39,  // 17: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	27,  // 18: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	37,  // 19: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	28,  // 20: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	73,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	18,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	25,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	23,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	18,  // 9: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
+	22,  // 10: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
+	17,  // 11: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	24,  // 12: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	26,  // 13: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	30,  // 14: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	32,  // 15: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	38,  // 16: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	40,  // 17: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	28,  // 18: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	38,  // 19: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	29,  // 20: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
 	3,   // 21: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	30,  // 22: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	31,  // 22: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
 	4,   // 23: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
 	4,   // 24: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
-	73,  // 25: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	74,  // 26: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	34,  // 27: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	74,  // 25: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	75,  // 26: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	35,  // 27: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
 	5,   // 28: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	36,  // 29: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	37,  // 29: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	6,   // 30: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	33,  // 31: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	34,  // 31: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
 	7,   // 32: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	75,  // 33: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	76,  // 33: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
 	8,   // 34: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
-	37,  // 35: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	76,  // 36: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	77,  // 37: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	78,  // 38: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	79,  // 39: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	46,  // 40: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	44,  // 41: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	42,  // 42: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	40,  // 43: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	40,  // 44: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	41,  // 45: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	40,  // 46: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	37,  // 47: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	16,  // 48: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	16,  // 49: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	16,  // 50: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	38,  // 35: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	77,  // 36: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	78,  // 37: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	79,  // 38: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	80,  // 39: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	47,  // 40: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	45,  // 41: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	43,  // 42: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	41,  // 43: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	41,  // 44: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	42,  // 45: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	41,  // 46: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	38,  // 47: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	17,  // 48: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	17,  // 49: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	17,  // 50: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
 	9,   // 51: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	80,  // 52: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	81,  // 53: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
-	16,  // 54: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	16,  // 55: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	16,  // 56: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	16,  // 57: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	66,  // 58: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
-	31,  // 59: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	37,  // 60: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	52,  // 61: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	48,  // 62: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	48,  // 63: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	82,  // 64: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	49,  // 65: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	31,  // 66: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	44,  // 67: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	51,  // 68: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	39,  // 69: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	48,  // 70: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	48,  // 71: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	49,  // 72: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	53,  // 73: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	48,  // 74: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	48,  // 75: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	48,  // 76: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	48,  // 77: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	39,  // 78: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	16,  // 79: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	56,  // 80: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	57,  // 81: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	61,  // 82: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	16,  // 83: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	16,  // 84: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 85: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 86: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	16,  // 87: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	16,  // 88: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	60,  // 89: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	10,  // 90: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	16,  // 91: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	16,  // 92: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	55,  // 93: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	43,  // 94: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	65,  // 95: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	65,  // 96: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	58,  // 97: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	16,  // 98: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	16,  // 99: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	16,  // 100: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	63,  // 101: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	11,  // 102: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	16,  // 103: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	16,  // 104: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	16,  // 105: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	16,  // 106: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	62,  // 107: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	64,  // 108: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	65,  // 109: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	16,  // 110: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	43,  // 111: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	67,  // 112: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	69,  // 113: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	70,  // 114: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	64,  // 115: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	16,  // 116: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	16,  // 117: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	16,  // 118: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	68,  // 119: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	68,  // 120: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	68,  // 121: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	83,  // 122: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	83,  // 123: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	16,  // 124: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	16,  // 125: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	16,  // 126: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	12,  // 127: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	13,  // 128: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	14,  // 129: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	16,  // 130: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 131: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	35,  // 132: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	32,  // 133: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	35,  // 134: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	38,  // 135: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	66,  // 136: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	9,   // 137: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	138, // [138:138] is the sub-list for method output_type
-	138, // [138:138] is the sub-list for method input_type
-	138, // [138:138] is the sub-list for extension type_name
-	138, // [138:138] is the sub-list for extension extendee
-	0,   // [0:138] is the sub-list for field type_name
+	81,  // 52: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	82,  // 53: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	17,  // 54: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	17,  // 55: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	17,  // 56: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	17,  // 57: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	67,  // 58: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
+	10,  // 59: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
+	32,  // 60: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	38,  // 61: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	53,  // 62: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	49,  // 63: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	49,  // 64: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	83,  // 65: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	50,  // 66: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	32,  // 67: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	45,  // 68: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	52,  // 69: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	40,  // 70: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	49,  // 71: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	49,  // 72: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	50,  // 73: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	54,  // 74: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	49,  // 75: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	49,  // 76: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	49,  // 77: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	49,  // 78: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	40,  // 79: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	17,  // 80: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	57,  // 81: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	58,  // 82: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	62,  // 83: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	17,  // 84: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	17,  // 85: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 86: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 87: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	17,  // 88: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	17,  // 89: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	61,  // 90: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	11,  // 91: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	17,  // 92: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	17,  // 93: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	56,  // 94: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	44,  // 95: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	66,  // 96: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	66,  // 97: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	59,  // 98: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	17,  // 99: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	17,  // 100: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	17,  // 101: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	64,  // 102: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	12,  // 103: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	17,  // 104: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	17,  // 105: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	17,  // 106: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	17,  // 107: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	63,  // 108: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	65,  // 109: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	66,  // 110: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	17,  // 111: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	44,  // 112: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	68,  // 113: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	70,  // 114: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	71,  // 115: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	65,  // 116: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	85,  // 117: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	17,  // 118: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	17,  // 119: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	17,  // 120: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	69,  // 121: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	69,  // 122: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	69,  // 123: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	84,  // 124: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	84,  // 125: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	17,  // 126: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	17,  // 127: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	17,  // 128: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	13,  // 129: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	14,  // 130: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	15,  // 131: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	17,  // 132: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 133: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	36,  // 134: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	33,  // 135: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	36,  // 136: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	39,  // 137: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	67,  // 138: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	9,   // 139: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	140, // [140:140] is the sub-list for method output_type
+	140, // [140:140] is the sub-list for method input_type
+	140, // [140:140] is the sub-list for extension type_name
+	140, // [140:140] is the sub-list for extension extendee
+	0,   // [0:140] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -8269,6 +8353,7 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
+	file_commitstate_proto_init()
 	file_fleet_proto_msgTypes[14].OneofWrappers = []any{}
 	file_fleet_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
@@ -8276,7 +8361,7 @@ func file_fleet_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
-			NumEnums:      15,
+			NumEnums:      16,
 			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   0,
