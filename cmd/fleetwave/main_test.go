@@ -20,6 +20,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/operator/dev"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
@@ -37,7 +38,13 @@ func scriptParams(files ...string) testscript.Params {
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("HOME", env.WorkDir)
 			env.Setenv("COLUMNS", "10000") // so that a pattern need not allow for where a table wraps
-			env.Values[fleetKey{}] = new(dev.Fleet)
+			fleet := new(dev.Fleet)
+			env.Values[fleetKey{}] = fleet
+			env.Defer(func() {
+				if err := devtest.KeepLogs(filepath.Base(env.WorkDir), fleet); err != nil {
+					env.T().Log(err)
+				}
+			})
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){

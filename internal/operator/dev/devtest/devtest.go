@@ -52,6 +52,11 @@ func StartWith(t *testing.T, binary string) Fleet {
 		if err := fleet.Stop(); err != nil {
 			t.Error(err)
 		}
+		if t.Failed() {
+			if err := KeepLogs(t.Name(), fleet); err != nil {
+				t.Log(err)
+			}
+		}
 	})
 	return Fleet{fleet}
 }
