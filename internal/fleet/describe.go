@@ -52,6 +52,9 @@ func (w wording) describeService(s *api.Service) map[string]string {
 	if s.StartFirstStated {
 		sections["run."]["replace"], s.StartFirstStated = "start-first", false
 	}
+	if s.DrainsForever {
+		sections["run."]["drain"], s.DrainsForever = "forever", false
+	}
 	if s.Source.GetWithoutTags() {
 		delete(sections["source."], "without_tags")
 		sections["source."]["tags"] = "false"

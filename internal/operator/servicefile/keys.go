@@ -19,7 +19,7 @@ func serviceFields(s *api.Service) fields {
 		// Where builds come from. Leave it out if you only use `ship`.
 		"source": section(&s.Source, sourceFields),
 		// How a host runs a build. A change here rolls out by itself.
-		"run": section(&s.Run, func(r *api.Run) fields { return runFields(r, &s.StartFirstStated) }),
+		"run": section(&s.Run, func(r *api.Run) fields { return runFields(r, s) }),
 		// Labels, each with a value or a list. A host must match all. `name`, `region` and `rack` count too. Default: all hosts.
 		"hosts": func(v value) { s.Hosts = selector(v) },
 		// Up to 8 URLs that get signed webhooks.
@@ -92,7 +92,7 @@ func forgeFields(f *api.Forge) fields {
 	}
 }
 
-func runFields(r *api.Run, startFirstStated *bool) fields {
+func runFields(r *api.Run, s *api.Service) fields {
 	return fields{
 		// Required, except in a container. A list of arguments, or a line. A line that needs a shell should begin with `exec`.
 		"command": command(&r.Command),
@@ -109,18 +109,28 @@ func runFields(r *api.Run, startFirstStated *bool) fields {
 		},
 		// `v1` or `v2`. The `tcp` front then sends each client's address in a PROXY header.
 		"proxy_protocol": func(v value) { r.ProxyProtocol = map[string]uint32{"v1": 1, "v2": 2}[v.oneOf("v1", "v2")] },
-		// `stop-first` for a program that must not run twice. With `data` or a `:rw` mount it must be stated. Default: `start-first`.
+		// `stop-first` for a program that must not run twice. A program with data must state it. Default: `start-first`.
 		"replace": func(v value) {
 			if v.oneOf("start-first", "stop-first") == "stop-first" {
 				r.Replace = api.Run_REPLACE_STOP_FIRST
 			} else {
-				*startFirstStated = true
+				s.StartFirstStated = true
 			}
 		},
 		// The user to run as, under a root agent. Default: one of its own.
 		"user": text(&r.User),
-		// How long a program has to finish before it is killed. One with `data` or a `:rw` mount is waited for unless this is stated. Default: `30s`.
-		"drain": func(v value) { r.DrainMs, r.DrainStated = v.millis(1), true },
+		// How long a program has to finish before it is killed. One with data must state it, and may say `forever`. Default: `30s`.
+		"drain": func(v value) {
+			if s.DrainsForever = v.text() == "forever"; !s.DrainsForever {
+				r.DrainMs, r.DrainStated = v.millis(1), true
+			}
+		},
+		// `read-only`, but for its `.cache`; `scratch`, which is new at each start; or `data`, which outlives builds. Default: `data` with `stop-first`, otherwise `read-only`.
+		"home": func(v value) {
+			r.Home = map[string]api.Run_Home{
+				"read-only": api.Run_HOME_READ_ONLY, "scratch": api.Run_HOME_SCRATCH, "data": api.Run_HOME_DATA,
+			}[v.oneOf("read-only", "scratch", "data")]
+		},
 		// Or `SIGINT`, `SIGQUIT`, `SIGHUP`, `SIGUSR1`, `SIGUSR2`, `SIGWINCH`, `SIGKILL`. Default: `SIGTERM`.
 		"stop_signal": func(v value) { r.StopSignal, r.StopSignalStated = v.oneOf(fleet.StopSignals...), true },
 		// With `main`, only the command's own process gets the stop signal, and the others get it once that has exited. Default: `all`.
@@ -139,7 +149,7 @@ func runFields(r *api.Run, startFirstStated *bool) fields {
 		"mounts": func(v value) { r.Mounts = v.texts() },
 		// For each program, with all its processes. They need a root agent and cgroups.
 		"limits": section(&r.Limits, limitFields),
-		// A name or an absolute path for a folder that outlives builds, given in `$DATA`.
+		// A name or an absolute path for a folder that outlives builds, given in `$DATA`. It cannot be changed once hosts have used it.
 		"data": text(&r.Data),
 		// Fixes `$PORT`, and needs `stop-first`. Default: a free one.
 		"port": func(v value) { r.Port = v.count() },
