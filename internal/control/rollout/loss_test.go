@@ -119,3 +119,33 @@ func TestAServiceThatOnlyAStoreKnowsIsLost(t *testing.T) {
 		t.Errorf("they are %v", lost)
 	}
 }
+
+func TestKeepGivesNoTurnWhileTheBoundIsFilledByAHostInMidSwitch(t *testing.T) {
+	for name, during := range map[string]func(*rig, *api.Rollout){
+		"a rollout": func(r *rig, next *api.Rollout) {
+			r.runUntil("some hosts switching", func() bool { return r.serving(next.Release) >= 4 })
+		},
+		"a rollback": func(r *rig, next *api.Rollout) {
+			r.ending(next)
+			r.order(withdraw())
+			r.runUntil("some hosts going back", func() bool { return r.serving(next.Previous) >= 4 })
+		},
+	} {
+		r, most := newTurnsRig(t, &api.Policy{WavesPercent: []float64{100}, MaxUnavailable: &api.Amount{Hosts: 2}})
+		next := r.ship("next")
+		during(r, next)
+		r.runUntil("two hosts in mid-switch", func() bool { return r.serving(nil) == 2 })
+		r.switchTakes = 20 * time.Second
+		last := r.goal
+		r.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true, ByOperator: true}}})
+		r.Svc().Loss.KnownEpoch, r.Svc().Loss.FromBackup = 0, true
+		r.elect()
+		r.order(&api.Command{By: "ann", LastGoal: last, Kind: &api.Command_Keep{Keep: &api.KeepRequest{}}})
+		r.runFor(30 * time.Second)
+		r.switchTakes = switchTakes
+		r.runUntil("every host going back", func() bool { return r.serving(next.Previous) == len(r.hosts) })
+		if total, _ := most(); total != 2 {
+			t.Errorf("after %s, %d hosts were switching at once", name, total)
+		}
+	}
+}

@@ -33,7 +33,7 @@ func newTurnsRig(t *testing.T, policy *api.Policy) (r *rig, most func() (total, 
 
 func (r *rig) serving(release *api.Release) (hosts int) {
 	for _, h := range r.hosts {
-		if h.serving.GetId() == release.Id {
+		if h.serving.GetId() == release.GetId() {
 			hosts++
 		}
 	}

@@ -18,6 +18,10 @@ type recordSummary struct {
 	lastSequence uint64
 	stableBuild  string
 	running      *api.Rollout
+	// interrupted is the release that the first stage was getting in the last goal, or nil. Its changes wait again.
+	interrupted *api.Release
+	// inRollout says that the last goal shows a rollout in any stage.
+	inRollout bool
 	// files are the run sections of its good releases and its changes.
 	files []*api.Run
 }
@@ -54,7 +58,7 @@ func (svc *Service) newestRelease() *api.Release {
 }
 
 func (s *State) keepSettings(svc *Service, last *api.Goal, recorded recordSummary) {
-	newest := svc.newestRelease()
+	newest := cmp.Or(recorded.interrupted, svc.Stable())
 	if newest == nil {
 		return
 	}
@@ -97,7 +101,7 @@ func (s *State) keepSettings(svc *Service, last *api.Goal, recorded recordSummar
 
 // settleChange gives a change from before the loss the state that the goal shows. It returns false if a lost change has replaced it.
 func (svc *Service) settleChange(c *api.SettingsChange, last *api.Goal, recorded recordSummary) (stays bool) {
-	newest, carrier := svc.newestRelease(), svc.Rollout(c.Rollout)
+	newest, carrier := cmp.Or(recorded.interrupted, svc.Stable()), svc.Rollout(c.Rollout)
 	if hasChange(svc.Stable(), c) {
 		if c.State != api.SettingsChange_STATE_SHIPPED || carrier.GetWithdrawal() != nil {
 			good := svc.Good()
@@ -136,10 +140,10 @@ func (svc *Service) settleChange(c *api.SettingsChange, last *api.Goal, recorded
 
 // hasHadItsTurn reports whether a file that waits in the record has gone out since. If hosts do not have it, it has been undone.
 func (svc *Service) hasHadItsTurn(file *api.SettingsChange, recorded recordSummary) bool {
-	newest := svc.newestRelease()
+	newest := cmp.Or(recorded.interrupted, svc.Stable())
 	laterBuild := newest.Sequence > recorded.lastSequence && newest.Build != recorded.stableBuild && newest.Build != recorded.running.GetRelease().GetBuild()
 	carried := recorded.running != nil && file.Rollout == recorded.running.Id
-	unhindered := !file.Held && svc.Loss.Froze && svc.Running() == nil
+	unhindered := !file.Held && svc.Loss.Froze && !recorded.inRollout
 	return laterBuild || carried || unhindered
 }
 
@@ -154,6 +158,9 @@ func (s *State) recordLostChanges(svc *Service, r *api.Release, state api.Settin
 		known := slices.ContainsFunc(svc.Changes, func(other *api.SettingsChange) bool { return sameSubject(other, c) && other.Sequence == r.Sequence })
 		if !known && !hasChange(previous, c) {
 			c.Revision, c.Author, c.Made, c.State, c.Rollout, c.Sequence = r.SettingsRevision, "unknown", s.data.Now, state, r.Rollout, r.Sequence
+			if state == api.SettingsChange_STATE_WAITING && c.Secret != nil && !slices.ContainsFunc(s.data.Secrets, func(kept *api.Secret) bool { return kept.Id == c.Secret.Id }) {
+				c.State = api.SettingsChange_STATE_REJECTED // Its value is lost, so it cannot go out again.
+			}
 			svc.Changes = append(svc.Changes, c)
 		}
 	}

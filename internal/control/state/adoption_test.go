@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"github.com/fleetwave/fleetwave/api"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -19,17 +17,28 @@ func thawIfFrozen(l *Log) {
 	}
 }
 
-// kept gives a plain keep, and checks that it moves no host.
+// kept gives a plain keep, and checks that it moves no host but those of a rollout, which go back to the release that they had before it.
 func kept(l *Log, last *api.Goal) {
 	l.T.Helper()
 	l.Must(keepOf(last, &api.KeepRequest{}))
 	for _, name := range []string{"h1", "h2", "h3"} {
-		was, is := fleet.Assign(last, l.Node(name)).GetRelease(), fleet.Assign(l.Svc().Goal, l.Node(name)).GetRelease()
+		was, is := stableOf(last, l.Node(name)), fleet.Assign(l.Svc().Goal, l.Node(name)).GetRelease()
 		if was.GetId() != is.GetId() {
 			l.T.Fatalf("%s goes from %v to %v", name, was, is)
 		}
 	}
 	thawIfFrozen(l)
+}
+
+// stableOf returns the stable release of a host's stage in a goal.
+func stableOf(goal *api.Goal, host *api.Node) *api.Release {
+	switch a := fleet.Assign(goal, host); {
+	case a.GetRelease() == nil:
+		return nil
+	case a.Good != nil:
+		return a.Good.Stable
+	}
+	return goal.Stable
 }
 
 func undoStable(l *Log) { l.Must(rollbackBy(&api.RollbackRequest{Rollout: l.Svc().Stable().Rollout})) }
@@ -81,18 +90,6 @@ func TestKeepLeadsWhereTheLostOrdersWouldHave(t *testing.T) {
 		},
 		"SE33: lost settings can be undone and made again": {
 			nothing, func(l *Log) { changed(l, mode("b")) }, func(l *Log) { undoStable(l); applyRun(l, true, mode("b")) }, "v1/main-1/b",
-		},
-		"SE41: a lost rollout goes on": {
-			nothing, func(l *Log) { l.Must(setSecret("main", "two")); settingsOpened(l) },
-			func(l *Log) { l.Must(succeed(l.Svc().Running().GetId(), 3)); nextBuild(l) }, "next/two/",
-		},
-		"SE41: so does one whose waves are lost": {
-			func(l *Log) { l.Publish("v2"); l.Must(Start("v2")) }, func(l *Log) { l.Must(open(l.Svc().Running().Id, 0)) },
-			func(l *Log) { l.Must(succeed(l.Svc().Running().GetId(), 3)) }, "v2/main-1/",
-		},
-		"a lost rollout can fail": {
-			nothing, func(l *Log) { applyRun(l, true, mode("bad")); settingsOpened(l) },
-			func(l *Log) { l.Must(fail(l.Svc().Running().GetId(), api.Cause_CAUSE_VERDICT)); nextBuild(l) }, "next/main-1/",
 		},
 		"a held file gives way to a lost one": {
 			func(l *Log) { applyRun(l, false, mode("held")) }, func(l *Log) { changed(l, mode("b")) }, nextBuild, "next/main-1/b",
@@ -154,31 +151,6 @@ func TestASecretThatIsSetForAForgottenServiceRollsOut(t *testing.T) {
 		kept(l, last)
 		shipped(l, "v2")
 		wantRunning(l, want)
-	}
-}
-
-func TestKeepLeavesAnEarlyWaveAndItsTurnsAsTheyAre(t *testing.T) {
-	for _, bound := range []*api.Amount{nil, {Hosts: 1}} {
-		l := New(t, 3, &api.Policy{WavesPercent: []float64{60, 100}, MaxUnavailable: bound})
-		start := func(build string) string {
-			l.Publish(build)
-			first := open(l.Must(Start(build)).Rollout, 0)
-			first.GetOpenWave().AddHosts = fleet.EncodeHosts(roaring.BitmapOf(1, 2))
-			l.Must(first)
-			return l.Svc().Running().Id
-		}
-		running := start("v1")
-		l.Must(open(running, 1))
-		l.Must(succeed(running, 3))
-		kept(l, restoredAfter(l, func() {
-			if running = start("v2"); bound != nil {
-				l.Must(&api.Command{Kind: &api.Command_LetSwitch{LetSwitch: fleet.EncodeHosts(roaring.BitmapOf(1))}})
-			}
-		}))
-		rejected(l, open(running, 1), "paused")
-		l.Must(steerBy("ann", running, api.SteerRequest_ACTION_RESUME))
-		l.Must(open(running, 1))
-		l.Must(succeed(running, 3))
 	}
 }
 

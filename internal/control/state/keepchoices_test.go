@@ -20,7 +20,8 @@ func TestAfterARestoreNoOrderLeadsToABuildThatNobodyHas(t *testing.T) {
 	rejected(l, keepOf(last, &api.KeepRequest{Recorded: true}), "no store has")
 	kept(l, last)
 	undoStable(l)
-	rejected(l, rollbackBy(&api.RollbackRequest{Rollout: l.Svc().Stable().Rollout}), "no store has")
+	rejected(l, rollbackBy(&api.RollbackRequest{Rollout: l.Svc().Stable().Rollout}), "no earlier good build")
+	rejected(l, rollbackBy(&api.RollbackRequest{To: BuildID("v1")}), "")
 }
 
 func TestHistoryOffersNoBuildThatTheStoresHaveLost(t *testing.T) {
@@ -74,7 +75,7 @@ func TestARollbackThatMayBeMeantForALostSettingBarsNoBuild(t *testing.T) {
 	}
 }
 
-func TestKeepTakesOverTheRolloutOfABuildWhoseBarWasLifted(t *testing.T) {
+func TestKeepDoesNotBarAgainABuildWhoseBarWasLifted(t *testing.T) {
 	l := New(t, 3, nil)
 	shipped(l, "v1")
 	kept(l, restoredAfter(l, func() {

@@ -28,7 +28,6 @@ func TestAVersionThatARestoreHasLostKeepsItsNumber(t *testing.T) {
 		l.Must(setSecret("main", "lost"))
 		settingsOpened(l)
 	}))
-	l.Must(fail(l.Svc().Running().Id, api.Cause_CAUSE_VERDICT))
 	l.Must(setSecret("main", "bad too"))
 	l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
 	if ref := l.Svc().Spec.Run.Secrets["PASSWORD"]; ref.Version != 3 || !slices.Equal(l.Svc().PendingSettings().RejectedSecrets, []string{"main"}) {

@@ -84,7 +84,8 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 		last, unknown = nil, true
 	}
 
-	dropsSharing := svc.lostFileForbidsSharing(last)
+	dropsSharing, running, nothingLost := svc.lostFileForbidsSharing(last), svc.Running().GetId(), last == nil && !loss.FromBackup
+	onlyFrozenByLoss := loss.Froze
 	var err error
 	switch {
 	case req.Recorded && req.Build != "":
@@ -107,19 +108,19 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 		return err
 	}
 
+	if r := svc.Running(); r != nil && (!nothingLost || s.now() >= GiveUpAt(r)) {
+		s.interrupt(svc, cmd)
+	}
 	svc.skipLostSequences(cmd.LastGoal)
-	barred := s.barWithdrawn(svc, last, cmd.Decided)
+	barred := s.barWithdrawn(svc, last)
 	svc.recoverBars(last)
 	if dropsSharing {
 		svc.dropStartFirst()
 	}
-	svc.recoverPause(cmd, last)
 	s.recordLostAborts(svc, last)
-	onlyFrozenByLoss := loss.Froze
-	if r := svc.Running(); r != nil && s.now() >= GiveUpAt(r) {
-		s.giveUp(svc, r)
-	}
+	svc.adoptSwitchingBounds(last)
 	s.recallLost(svc, last, cmd.Decided)
+	interrupted := svc.interruptedRollout(running, last)
 	if last != nil {
 		svc.startFloorAfterLoss(last, barred != "")
 	}
@@ -133,12 +134,14 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 	case !onlyFrozenByLoss:
 	case barred != "" && svc.Spec.Source != nil:
 		svc.FrozenBecause = "build " + fleet.Short(barred) + " was rolled back before the restore, and the branch may still have its fault"
-	case last != nil && svc.lostHold() != "":
-		svc.FrozenBecause = "hosts run a build that leaves out commit " + fleet.Short(svc.lostHold()) + ": hold it again first, or it will ship"
+	case last != nil && svc.lostHold(last) != "":
+		svc.FrozenBecause = "hosts were given a build that leaves out commit " + fleet.Short(svc.lostHold(last)) + ": hold it again first, or it will ship"
 	case !loss.Froze: // A paused rollout has just run out of time.
-	case svc.lostFreeze(last) != "":
-		svc.FrozenBecause = svc.lostFreeze(last)
-	case req.Thaw && last == nil && !loss.FromBackup:
+	case lostFreeze(last) != "":
+		svc.FrozenBecause = lostFreeze(last)
+	case interrupted != "" && !nothingLost:
+		svc.FrozenBecause = "the restore has ended rollout " + interrupted + ", whose release may go out again"
+	case req.Thaw && nothingLost:
 		svc.FrozenBecause = "" // Nothing is known to be lost, so it goes on as before.
 	case req.Thaw && svc.hotfix() == nil:
 		return s.thaw(svc, by, nil)
@@ -158,7 +161,7 @@ func (svc *Service) startFloorAfterLoss(last *api.Goal, rolledBack bool) {
 		}
 	}
 	hadNoFloor := len(last.RecentSuccesses) > 0 && !last.Stops.GetFloor() // A goal of version 0.3.0 has neither field.
-	if kept := svc.CommitByID(svc.newestRelease().GetCommit()); hadNoFloor && !rolledBack && kept != nil && !kept.Dropped && isOnHosts(last, kept) {
+	if kept := svc.CommitByID(svc.Stable().GetCommit()); hadNoFloor && !rolledBack && kept != nil && !kept.Dropped && isOnHosts(last, kept) {
 		svc.FloorSeq = max(svc.FloorSeq, kept.Seq) // The later ones are new indeed, and the head is no more likely a fix than any.
 	} else {
 		svc.startFloor()
@@ -168,15 +171,14 @@ func (svc *Service) startFloorAfterLoss(last *api.Goal, rolledBack bool) {
 	}
 }
 
-// isOnHosts reports whether a commit is that of the newest release in the last goal, and so not an operator's other choice.
+// isOnHosts reports whether a commit is that of the first stage's stable release in the last goal, and so not an operator's other choice.
 func isOnHosts(last *api.Goal, c *api.Commit) bool {
-	first := stagesIn(last)[0]
-	return cmp.Or(first.wave.GetRelease(), first.stable).GetCommit() == c.Id
+	return stagesIn(last)[0].stable.GetCommit() == c.Id
 }
 
-// lostHold returns a commit that the newest release leaves out for a reason that the record lacks, or is empty.
-func (svc *Service) lostHold() string {
-	for _, id := range svc.newestRelease().GetWithout() {
+// lostHold returns a commit that the kept release, or an interrupted one, leaves out for a reason that the record lacks, or is empty.
+func (svc *Service) lostHold(last *api.Goal) string {
+	for _, id := range slices.Concat(svc.Stable().GetWithout(), stagesIn(last)[0].wave.GetRelease().GetWithout()) {
 		if c := svc.CommitByID(id); c == nil || !StaysOut(c) && c.Hold == nil {
 			return id
 		}
@@ -201,7 +203,7 @@ func (s *State) keepRecord(svc *Service, cmd *api.Command, last *api.Goal) error
 
 // skipLostSequences has the releases that were lost count as earlier than any to come. Without a goal, it allows for any number of them.
 func (svc *Service) skipLostSequences(last *api.Goal) {
-	if (last == nil || last.Dismissal) && svc.Loss.FromBackup && svc.Running() == nil {
+	if (last == nil || last.Dismissal) && svc.Loss.FromBackup {
 		svc.LastSequence += serialJump
 	}
 	for _, r := range fleet.Releases(last) {
@@ -318,7 +320,7 @@ func (s *State) lostSuccess() *api.Ending {
 // forgetWhatHostsRun ends whatever the record has under way, and so makes way for the hosts and stages of the newest file.
 func (s *State) forgetWhatHostsRun(svc *Service, cmd *api.Command, last *api.Goal) {
 	if s.endAsInGoal(svc, cmd, last); svc.Running() != nil {
-		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN, whyForgotten)
+		s.interrupt(svc, cmd)
 	}
 	for _, round := range slices.Clone(svc.CanaryRounds) {
 		s.cancelRound(svc, round, whyForgotten)
@@ -333,7 +335,7 @@ func (s *State) forgetWhatHostsRun(svc *Service, cmd *api.Command, last *api.Goa
 }
 
 // barWithdrawn bars the builds that the last goal lists as withdrawn. It returns the newest that was not barred already, or is empty.
-func (s *State) barWithdrawn(svc *Service, last *api.Goal, decided *api.Stamp) (latest string) {
+func (s *State) barWithdrawn(svc *Service, last *api.Goal) (latest string) {
 	const why = "withdrawn before the controllers lost its record"
 	for _, build := range last.GetWithdrawn() {
 		if slices.Contains(svc.Withdrawn, build) {
@@ -343,25 +345,10 @@ func (s *State) barWithdrawn(svc *Service, last *api.Goal, decided *api.Stamp) (
 			svc.Withdrawn = newest(append(svc.Withdrawn, build), keptWithdrawals)
 			continue
 		}
-		if svc.Running().GetRelease().GetBuild() == build {
-			s.endRolledBack(svc, decided, api.Cause_CAUSE_OVERTAKEN, "its build was "+why)
-		}
 		latest = build
 		s.bar(svc, &api.Release{Build: build}, &api.Bar{Cause: api.Cause_CAUSE_OPERATOR, Reason: why})
 	}
 	return latest
-}
-
-// recallLost treats the hosts that are to leave a release of the last goal as a rollback does, so that they take their turns.
-func (s *State) recallLost(svc *Service, last *api.Goal, decided *api.Stamp) {
-	staying := svc.stableReleases()
-	for _, a := range append(slices.Clone(last.GetAssignments()), &api.Assignment{Release: last.GetStable()}) {
-		stays := func(r *api.Release) bool { return r.GetId() == a.Release.Id }
-		if a.Release != nil && !fleet.IsCanaryGroup(a.Group) && svc.Running() == nil && !slices.ContainsFunc(staying, stays) {
-			s.recall(svc, a.Release, fleet.EncodeHosts(s.Members(svc)), decided)
-			staying = append(staying, a.Release)
-		}
-	}
 }
 
 // LostLabels returns the change that gives a host the labels in its certificate, if those were given after the ones on record.

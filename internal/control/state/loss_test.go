@@ -142,18 +142,6 @@ func TestAGoalOfOtherStagesIsNotKeptUntilTheFileIsApplied(t *testing.T) {
 	l.Must(keepOf(last, &api.KeepRequest{}))
 }
 
-func TestARolloutGoesOnAfterARestoreThatLostNothing(t *testing.T) {
-	l := New(t, 1, nil)
-	shipCommit(l, "base")
-	l.Merge("next")
-	l.Built("next")
-	running := opened(l, "next")
-	l.Must(keepOf(restoredAfter(l, func() {}), &api.KeepRequest{Thaw: true}))
-	if l.Must(succeed(running, 1)); l.Svc().FrozenBecause != "" {
-		t.Errorf("it is frozen because %s", l.Svc().FrozenBecause)
-	}
-}
-
 func TestKeepDoesNotEndAnOperatorsFreeze(t *testing.T) {
 	l := New(t, 1, nil)
 	shipCommit(l, "base")

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -38,34 +37,17 @@ func (s *State) recordLostAborts(svc *Service, last *api.Goal) {
 			r := s.lostRollout(svc, i, w.Release, svc.StableIn(i))
 			r.FromSeq, r.ToSeq, r.Ending = 0, 0, s.lostSuccess()
 			r.Ending.Outcome, r.Ending.Cause = api.Outcome_OUTCOME_ROLLED_BACK, api.Cause_CAUSE_ABORTED
-			place := len(svc.Rollouts)
-			if svc.Running() != nil { // That one is always the last.
-				place--
-			}
-			svc.Rollouts = slices.Insert(slices.Clone(svc.Rollouts), place, r)
+			svc.Rollouts = append(svc.Rollouts, r)
 		}
 	}
 }
 
-// recoverPause pauses the running rollout if the last goal says so. A goal of version 0.3.0 never does, so after a backup any rollout
-// that has reached only some of its hosts is paused too.
-func (svc *Service) recoverPause(keep *api.Command, last *api.Goal) {
-	r := svc.Running()
-	partly := len(r.GetWaves()) > 0 && (!InLastWave(r) || svc.Turns.GetWaiting() != nil)
-	switch {
-	case r != nil && last.GetStops().GetPaused():
-		r.PausedBy = cmp.Or(r.PausedBy, keep.By+": it was paused by an order that has been lost")
-	case partly && svc.Loss.FromBackup && !keep.GetKeep().Recorded:
-		r.PausedBy = cmp.Or(r.PausedBy, keep.By+": the restore may have lost a pause")
-	}
-}
-
 // lostFreeze says why the last goal shows that the service must stay frozen, or is empty.
-func (svc *Service) lostFreeze(last *api.Goal) string {
+func lostFreeze(last *api.Goal) string {
 	switch stops := last.GetStops(); {
 	case stops.GetFrozen():
 		return "it was frozen when the controllers lost their record, for a reason that is no longer known"
-	case stops.GetPaused() && svc.Running() == nil:
+	case stops.GetPaused():
 		return "a rollout that the controllers have lost was paused, and may set out again"
 	}
 	return ""

@@ -232,14 +232,16 @@ func (o *randomOperator) keep() {
 	case 1:
 		o.order(keepOf(last, &api.KeepRequest{Build: oneOf(o.Rand, o.svc().Builds...).Id}))
 	case 2:
-		late := o.svc().Running() != nil && o.now >= state.GiveUpAt(o.svc().Running())
 		kept := o.order(keepOf(last, &api.KeepRequest{Thaw: true}))
 		o.require(kept || last == nil, "hosts cannot keep what they run")
 		o.require(last == nil || o.svc().Goal.Stable.Id == last.Stable.Id, "hosts had %v, and get %v", last.GetStable(), o.svc().Goal.Stable)
 		for _, name := range []string{"h1", "h2", "h3"} {
 			if host := o.replica.State().Node(name); last != nil {
-				was, is := fleet.Assign(last, host).GetRelease(), fleet.Assign(o.svc().Goal, host).GetRelease()
-				o.require(was.GetId() == is.GetId() || late, "%s had %v, and gets %v", name, was, is)
+				was, is := stableOf(last, host), fleet.Assign(o.svc().Goal, host).GetRelease()
+				if o.svc().Running() != nil { // Nothing was lost.
+					was = fleet.Assign(last, host).GetRelease()
+				}
+				o.require(was.GetId() == is.GetId(), "%s had %v, and gets %v", name, was, is)
 			}
 		}
 	}

@@ -61,24 +61,6 @@ func (s *State) beginTurnsBack(svc *Service, recall *api.Recall) {
 	}
 }
 
-// adoptTurnsBack lets the turns go on that the last goal before a loss gives to the hosts of a rollback. Their time begins anew here,
-// but each host still stops waiting when it first meant to. The goal does not say who has had a turn, and nobody is taken to have one: a dead
-// host would keep it, and hold up the rollback.
-func (s *State) adoptTurnsBack(svc *Service, last *api.Goal) {
-	turns, waiting := &api.Turns{BeganFleetMs: s.data.Now.FleetMs}, roaring.New()
-	for _, a := range last.Assignments {
-		if len(a.Leaving) > 0 {
-			turns.Leaving, turns.EndsFleetMs = a.Leaving, turns.BeganFleetMs+a.LeaveWithinMs
-			waiting.Or(Hosts(a.Hosts))
-		}
-	}
-	if waiting.And(s.Members(svc)); waiting.IsEmpty() || !fleet.BoundsSwitching(svc.Spec.Policy) {
-		return
-	}
-	turns.Waiting = fleet.EncodeHosts(waiting)
-	svc.Turns = turns
-}
-
 // TakingTurnsBack reports whether the turns are those of a rollback.
 func TakingTurnsBack(t *api.Turns) bool { return len(t.GetLeaving()) > 0 }
 

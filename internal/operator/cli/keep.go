@@ -29,7 +29,7 @@ const (
 
 func (a *app) keepCommand() *cobra.Command {
 	var request api.KeepRequest
-	c := a.order("keep [SERVICE]", "After a restore or an overrule, have hosts keep what they run, in one service or in all",
+	c := a.order("keep [SERVICE]", "After a restore or an overrule, have hosts keep their stable release, in one service or in all, and end any interrupted rollout",
 		func(ctx context.Context, key string, args []string) error {
 			if request.Build != "" && (len(args) == 0 || request.Recorded) {
 				return usageError("--build needs a SERVICE, and does not go with --recorded")
@@ -215,11 +215,6 @@ func (a *app) printKept(ctx context.Context, service string, now *api.GetService
 			if err == nil && !slices.ContainsFunc(known.Secrets, func(s *api.Secret) bool { return s.Id == ref.Id }) {
 				a.printf("  Only its hosts still have secret %s, so no new host can start it: run `fleetwave secret set %s %[1]s`.", ref.Name, service)
 			}
-		}
-	}
-	if now.ActiveRollout != "" {
-		if r, _ := a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: now.ActiveRollout}); r.GetPausedBy() != "" {
-			a.printf("  Some hosts have rollout %s, which is paused until `fleetwave resume %[1]s` (by %s).", r.Id, r.PausedBy)
 		}
 	}
 	if now.FrozenBecause != "" {

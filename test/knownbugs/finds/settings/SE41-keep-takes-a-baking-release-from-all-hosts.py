@@ -1,5 +1,5 @@
-"""The controllers are lost while all hosts bake a new secret of one service, and the first build of another. A plain `keep` sends the first back to the old secret, stops
-the second, and leaves no record of either rollout. Right: it adopts what hosts run, or is refused and has the operator choose."""
+"""The controllers are lost while all hosts bake a new secret of one service, and the first build of another. A plain `keep` left no record of either rollout,
+and thawed both services. Right: it ends both rollouts on record, and leaves the services frozen."""
 from lib import *
 
 
@@ -13,8 +13,10 @@ def scenario():
     expect('d1', port=8081, ended=False), expect('b1 PW=new', ended=CONTROL)
     restore(), show('keep', '--thaw')
     time.sleep(8)
-    show('history')
-    return (tell('web'), tell('db', 8081)) != (['b1 PW=new'] * 3, ['d1'] * 3)
+    if CONTROL:
+        return (tell('web'), tell('db', 8081)) != (['b1 PW=new'] * 3, ['d1'] * 3)
+    ended = all('restore has interrupted it' in show('history', name)[1] and 'frozen' in show('status', name)[1].lower() for name in ('web', 'db'))
+    return not ended or tell('web') != ['b1 PW=old'] * 3
 
 
 main(scenario)
