@@ -239,12 +239,14 @@ func TestThePackageUnderARealSystemd(t *testing.T) {
 	}
 
 	t.Log("purge")
-	const volume, link = "/var/lib/fleetwave/agent/data-volumes/web/files/precious", "/var/lib/fleetwave/agent/data/volumes/web"
-	const beside, home = "/var/lib/fleetwave/db/precious", "/var/lib/fleetwave/agent/data/users/1.home/precious"
-	m.do(`for file in %s %s %s; do mkdir -p "${file%%/*}" && touch "$file"; done && dpkg --purge fleetwave`, volume, beside, home)
-	m.do("rm %s %s %s", beside, home, link)
-	if left := m.do(`find /etc/fleetwave /var/lib/fleetwave /etc/systemd/system/*/fleetwave* ! -type d 2>/dev/null || :`); left != volume {
-		t.Errorf("a purge must leave only the services' own data, and left:\n%s", left)
+	const precious = "/var/lib/fleetwave/agent/data/builds/db/precious"
+	said := m.do(`file=%s && mkdir -p "${file%%/*}" && touch "$file" && dpkg --purge fleetwave`, precious)
+	m.do("test -e %s", precious)
+	if !strings.Contains(said, "\n/var/lib/fleetwave/agent\n") {
+		t.Errorf("a purge must say what it has left, and said:\n%s", said)
+	}
+	if left := m.do(`find /etc/fleetwave /etc/systemd/system/*/fleetwave* ! -type d 2>/dev/null || :`); left != "" {
+		t.Errorf("a purge must delete the settings, and left:\n%s", left)
 	}
 	if running := m.do(`cat /proc/[0-9]*/comm`); strings.Contains(running, "fleetwave") || supervisortest.Get(web, "/") == "v1" {
 		t.Errorf("after a purge these are running:\n%s", running)

@@ -15,7 +15,7 @@ import (
 
 // Under a root agent, each service has a block of user ids. They are only numbers: the machine's list of users is not
 // changed. A plain program runs as the first of its block, and a container's users are mapped onto the whole block.
-// Neither useradd nor systemd gives out these ids, and builders use lower ones. deploy/debian/postrm knows them too.
+// Neither useradd nor systemd gives out these ids, and builders use lower ones.
 const (
 	idsPerService = 1 << 16
 	firstOwnID    = 30_520 * idsPerService

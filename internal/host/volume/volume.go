@@ -204,8 +204,7 @@ func (v volume) locate(known *record) (string, error) {
 		return "", err
 	}
 	dir := filepath.Join(parent, filepath.Base(v.data))
-	// Even a folder that is refused may have files from an earlier version.
-	return dir, cmp.Or(keepFromPurge(dir), refuseSwept(dir), refuseSwept(v.data))
+	return dir, cmp.Or(refuseSwept(dir), refuseSwept(v.data))
 }
 
 func (v volume) create(dir string) (*record, error) {
