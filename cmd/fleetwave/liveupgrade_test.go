@@ -21,8 +21,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// lastRelease is the commit of version 0.2.0.
-const lastRelease = "6f79f99f26759b28f8253e6561c6161ac7d9911f"
+// lastRelease is the commit of version 0.4.0.
+const lastRelease = "046812aa1566af679005739ee3d2b7a8778a61fa"
 
 // TestALiveFleetOfTheLastReleaseIsUpgraded builds that release from git and the present code, and plays upgrade.txtar with them.
 func TestALiveFleetOfTheLastReleaseIsUpgraded(t *testing.T) {
@@ -37,9 +37,8 @@ func TestALiveFleetOfTheLastReleaseIsUpgraded(t *testing.T) {
 			"-ldflags", "-s -X github.com/fleetwave/fleetwave/internal/operator/cli.release="+version, "./cmd/fleetwave")
 	}
 	devtest.Run(t, "sh", "-c", `git -C ../.. archive "$0" go.mod go.sum api cmd internal | tar -x -C "$1"`, lastRelease, source)
-	build(source, "0.2.0")
-	build("../..", "0.3.0")
-	devtest.Run(t, "../../migrate/build", filepath.Join(packages, "0.3.0"))
+	build(source, "0.4.0")
+	build("../..", "0.5.0")
 
 	params := scriptParams(filepath.Join(releasedFiles, "upgrade.txtar"))
 	setUp := params.Setup
