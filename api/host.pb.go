@@ -1280,6 +1280,8 @@ type SupervisorState struct {
 	HasKilled bool `protobuf:"varint,620,opt,name=has_killed,json=hasKilled,proto3" json:"has_killed,omitempty"`
 	// It obeys SetDrain, and counts the files of a home as data. One of an earlier version may kill a program that is saving.
 	WaitsForData bool `protobuf:"varint,700,opt,name=waits_for_data,json=waitsForData,proto3" json:"waits_for_data,omitempty"`
+	// Names the file that the supervisor runs, by its device and inode. It is empty for one of version 0.4.0.
+	Executable string `protobuf:"bytes,8800,opt,name=executable,proto3" json:"executable,omitempty"`
 	// In the last day, a program has exited with an error here after its stop signal.
 	HasFailedToStop bool `protobuf:"varint,8100,opt,name=has_failed_to_stop,json=hasFailedToStop,proto3" json:"has_failed_to_stop,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1394,6 +1396,13 @@ func (x *SupervisorState) GetWaitsForData() bool {
 	return false
 }
 
+func (x *SupervisorState) GetExecutable() string {
+	if x != nil {
+		return x.Executable
+	}
+	return ""
+}
+
 func (x *SupervisorState) GetHasFailedToStop() bool {
 	if x != nil {
 		return x.HasFailedToStop
@@ -1504,6 +1513,8 @@ type Program struct {
 	WhyUnchecked string `protobuf:"bytes,23,opt,name=why_unchecked,json=whyUnchecked,proto3" json:"why_unchecked,omitempty"`
 	// When a new supervisor last took it over from one that had been killed. Zero if that has not happened.
 	AdoptedNs int64 `protobuf:"varint,24,opt,name=adopted_ns,json=adoptedNs,proto3" json:"adopted_ns,omitempty"`
+	// That supervisor was not killed, but gave way by itself, as in an upgrade. This says nothing against the program.
+	HandedOver bool `protobuf:"varint,8800,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
 	// Deprecated: Marked as deprecated in host.proto.
 	Hoards string `protobuf:"bytes,25,opt,name=hoards,proto3" json:"hoards,omitempty"`
 	// Its command has not been executed yet.
@@ -1668,6 +1679,13 @@ func (x *Program) GetAdoptedNs() int64 {
 		return x.AdoptedNs
 	}
 	return 0
+}
+
+func (x *Program) GetHandedOver() bool {
+	if x != nil {
+		return x.HandedOver
+	}
+	return false
 }
 
 // Deprecated: Marked as deprecated in host.proto.
@@ -2182,7 +2200,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
-	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xc4\x03\n" +
+	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xe5\x03\n" +
 	"\x0fSupervisorState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x13\n" +
@@ -2197,14 +2215,17 @@ const file_host_proto_rawDesc = "" +
 	"ownSockets\x12\x1e\n" +
 	"\n" +
 	"has_killed\x18\xec\x04 \x01(\bR\thasKilled\x12%\n" +
-	"\x0ewaits_for_data\x18\xbc\x05 \x01(\bR\fwaitsForData\x12,\n" +
+	"\x0ewaits_for_data\x18\xbc\x05 \x01(\bR\fwaitsForData\x12\x1f\n" +
+	"\n" +
+	"executable\x18\xe0D \x01(\tR\n" +
+	"executable\x12,\n" +
 	"\x12has_failed_to_stop\x18\xa4? \x01(\bR\x0fhasFailedToStop\"\xc8\x01\n" +
 	"\x0eReleaseTraffic\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xe2\b\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\x84\t\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -2224,7 +2245,9 @@ const file_host_proto_rawDesc = "" +
 	"\tunchecked\x18\x16 \x01(\bR\tunchecked\x12#\n" +
 	"\rwhy_unchecked\x18\x17 \x01(\tR\fwhyUnchecked\x12\x1d\n" +
 	"\n" +
-	"adopted_ns\x18\x18 \x01(\x03R\tadoptedNs\x12\x1a\n" +
+	"adopted_ns\x18\x18 \x01(\x03R\tadoptedNs\x12 \n" +
+	"\vhanded_over\x18\xe0D \x01(\bR\n" +
+	"handedOver\x12\x1a\n" +
 	"\x06hoards\x18\x19 \x01(\tB\x02\x18\x01R\x06hoards\x12\x1c\n" +
 	"\tpreparing\x18\x1a \x01(\bR\tpreparing\x12%\n" +
 	"\x0edrain_began_ns\x18\xec\x04 \x01(\x03R\fdrainBeganNs\x12\x1d\n" +

@@ -10,7 +10,7 @@ func TestUpgradesOfTheAgent(t *testing.T) {
 	t.Parallel()
 	lab := buildLab(t)
 	// The bake has to outlast the hang, and then the life of the agent's last report.
-	for steps, bake := range map[string]string{"crash power-cut rollback": "2s", "hang": "20s", "no-connection": "2s", "no-programs": "2s"} {
+	for steps, bake := range map[string]string{"crash power-cut rollback": "2s", "hang": "20s", "no-connection": "2s", "no-programs no-checks": "2s"} {
 		t.Run(steps, func(t *testing.T) {
 			t.Parallel()
 			args := []string{"upgrade", "testdata/upgrade.yaml", "--source", "../..", "--waves", "30,100", "--bake", bake}

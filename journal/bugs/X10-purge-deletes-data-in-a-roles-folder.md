@@ -1,6 +1,6 @@
 # X10. A purge deletes an absolute `run.data` that is inside a role's folder
 
-The rest is now [K7](../../test/knownbugs/K7). At the time it was partly fixed: see "What is left". It is what [X-purge](X-purge-deletes-programs-files.md) had left.
+The rest is now K7. At the time it was partly fixed: see "What is left". It is what [X-purge](X-purge-deletes-programs-files.md) had left.
 
 ## How it showed
 

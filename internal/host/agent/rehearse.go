@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -12,7 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/volume"
 )
 
-// Supervisors are replaced only after an upgrade has ended, so no bake shows whether a new agent can run programs.
+// A new agent's supervisors adopt the programs that are running, so no bake shows whether they can start one. A rehearsal does.
 
 // rehearsal keeps its folder among the binaries, where an agent of any version removes what it does not need.
 func (u *upgrader) rehearsal() supervisor.Rehearsal {
@@ -37,6 +39,27 @@ func (u *upgrader) rehearse(ctx context.Context) error {
 	return r.Run(ctx, r.Program)
 }
 
+// awaitSupervisors keeps an agent on trial from counting as healthy, and so from beginning its bake, until the services are healthy under
+// its own supervisors. It reports whether it is still waiting, and returns an error if the agent has failed its trial.
+func (u *upgrader) awaitSupervisors() (awaits bool, err error) {
+	if !u.launcher.OnTrial || u.self.Phase != api.Program_PHASE_SERVING || u.followed {
+		return false, nil
+	}
+	u.markRehearsed()
+	services, fault := u.followers.Awaited()
+	if fault != nil && !slices.ContainsFunc(u.record.Confirmed, u.self.is) {
+		return false, fault
+	}
+	if u.followed = len(services) == 0 || fault != nil; u.followed {
+		u.self.Unchecked, u.self.WhyUnchecked = false, ""
+		u.self.serve()
+		return false, nil
+	}
+	u.self.Unchecked, u.self.HealthySinceNs = true, 0
+	u.self.WhyUnchecked = "these have yet to be healthy under its supervisors: " + strings.Join(services, ", ")
+	return true, nil
+}
+
 // originOf is what an agent's supervisors are known by. Those of the installed agent have no name.
 func originOf(a launcher.Agent) string {
 	if a.SHA256 == "" {
@@ -46,8 +69,8 @@ func originOf(a launcher.Agent) string {
 	return fmt.Sprintf("%s %s %d", a.SHA256, r.Build, r.Sequence)
 }
 
-// replaceWithdrawnSupervisors has supervisors of this binary take over from those that a withdrawn agent started, soon, or
-// at once if anything goes wrong under them. It keeps watch until the next goal.
+// replaceWithdrawnSupervisors has supervisors of this binary take over at once from those that a withdrawn agent started,
+// if anything goes wrong under them before they have handed over. It keeps watch until the next goal.
 func (u *upgrader) replaceWithdrawnSupervisors(ctx context.Context) {
 	if u.stopReplacing != nil {
 		u.stopReplacing()

@@ -216,3 +216,20 @@ func TestAnAgentThatIsPausedOnItsFirstTrialGetsAnotherButNotOneThatHangs(t *test
 		}
 	}
 }
+
+func TestAnAgentOnTrialBeginsItsBakeOnlyOnceItsSupervisorsHaveFollowed(t *testing.T) {
+	tried := agentOf("new", 2)
+	u := beginUpgrader(t, launcher.Record{OnTrial: &tried}, launcher.Launch{Agent: tried, OnTrial: true}, true)
+	u.followers.Note("web", t.TempDir(), &api.SupervisorState{Version: 1, Programs: []*api.Program{{Phase: api.Program_PHASE_STARTING}}})
+	if _, _ = u.awaitSupervisors(); u.rehearsed.Err() != nil {
+		t.Error("supervisors may be replaced before the agent has had a permit")
+	}
+	u.switchTo(u.self, 1<<62)
+	if _, _ = u.awaitSupervisors(); !u.self.Unchecked || u.self.HealthySinceNs != 0 || u.rehearsed.Err() == nil {
+		t.Errorf("beside an outdated supervisor, the agent is %v", u.self.Program)
+	}
+	u.followers.Note("web", t.TempDir(), &api.SupervisorState{Exiting: true})
+	if _, _ = u.awaitSupervisors(); u.self.Unchecked || u.self.HealthySinceNs == 0 {
+		t.Errorf("with none left, the agent is %v", u.self.Program)
+	}
+}

@@ -66,7 +66,7 @@ func (f *failures) noteLoss(wanted *api.Program, r *api.Release) {
 	}
 	p := f.programWithID(wanted.Id)
 	// A stop-first candidate that has been adopted goes on, and may yet fail by itself. So its loss is counted apart from its own fault.
-	goesOn := p.GetAdoptedNs() != wanted.AdoptedNs && !faulty(p) && f.isCandidate(p) && f.exclusive(p.Release, p.Release)
+	goesOn := p.GetAdoptedNs() != wanted.AdoptedNs && !p.GetHandedOver() && !faulty(p) && f.isCandidate(p) && f.exclusive(p.Release, p.Release)
 	if p == nil || p.Phase == api.Program_PHASE_DRAINING && !faulty(p) || goesOn {
 		f.lost = append(f.lost, &api.Program{
 			Id: wanted.Id, Release: r, StartedNs: wanted.StartedNs, ReadyNs: wanted.ReadyNs,
@@ -80,7 +80,7 @@ const lostItsSupervisor = "was running when its supervisor was killed"
 // doubtAdoptedCandidate has a candidate that has outlived its supervisor count as failed, with the host's excuse. It is then replaced as
 // it serves, and if it is what kills supervisors, it will do so again. Meanwhile its health proves nothing, so it serves no bake.
 func (f *failures) doubtAdoptedCandidate() {
-	if p := f.serving(); p.GetAdoptedNs() != 0 && !faulty(p) && f.isCandidate(p) && !f.exclusive(p.Release, p.Release) {
+	if p := f.serving(); p.GetAdoptedNs() != 0 && !p.HandedOver && !faulty(p) && f.isCandidate(p) && !f.exclusive(p.Release, p.Release) {
 		f.supervisor = proto.CloneOf(f.supervisor)
 		p = f.serving()
 		p.Fault, p.Ran, p.FaultNs, p.Why = api.Program_FAULT_HOST, true, p.AdoptedNs, lostItsSupervisor

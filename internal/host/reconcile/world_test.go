@@ -162,6 +162,9 @@ func (w *world) do(words []string) {
 	case "replace-supervisor": // and the next one adopts the serving program
 		w.supervisor.Programs = slices.DeleteFunc(w.supervisor.Programs, func(p *api.Program) bool { return p.Phase != api.Program_PHASE_SERVING })
 		w.supervisor.Programs[0].AdoptedNs = int64(w.now)
+	case "hand-over":
+		w.do([]string{"replace-supervisor"})
+		w.supervisor.Programs[0].HandedOver = true
 	case "stop-supervisor":
 		for _, p := range w.supervisor.Programs {
 			p.Phase, p.Healthy = api.Program_PHASE_DRAINING, false

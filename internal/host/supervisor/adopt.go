@@ -134,6 +134,7 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDirs []string, err error)
 		return nil, fmt.Errorf("adopting the serving program: %w", err) // The agent then stops it.
 	}
 	p.status.Phase, p.status.AdoptedNs, p.skipped = api.Program_PHASE_SERVING, int64(s.now()), true
+	p.status.HandedOver = os.Getenv(predecessorEnv) != ""
 	p.setUnchecked(errJustAdopted)
 	s.admit(p)
 	if p.member != nil {

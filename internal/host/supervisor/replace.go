@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,38 +27,22 @@ var Origin string
 
 const originEnv = "ORIGIN"
 
-const (
-	// Supervisors are replaced in waves, since each hand-over delays new clients. The hosts of a wave are spread over firstHandOver.
-	// After an upgrade, one host in firstWaveOneIn goes first, and the others laterWaveAfter later. After a rollback all go in one wave.
-	firstHandOver  = time.Minute
-	firstWaveOneIn = 10
-	laterWaveAfter = 4 * time.Minute
-	// An attempt can fail, as during a switch. The pauses between attempts double.
-	maxHandOverPause = time.Hour
-	// handOverSlack is what a hand-over may take besides two drains.
-	handOverSlack = 30 * time.Second
-)
+// handOverSlack is what a hand-over may take besides two drains. A supervisor that is busy with switches is asked again that often.
+const handOverSlack = 30 * time.Second
 
 // A replacement is the work of replacing some of the supervisors of the folders within parent.
 type replacement struct {
 	parent  string
 	matches func(procPath string) bool
-	// faulty says that the supervisors may be at fault if anything fails under them, and are then killed at once.
-	faulty   bool
-	askAfter time.Duration
-	slack    time.Duration
+	// faulty says that the supervisors may be at fault if anything fails under them, and are then killed at once. They are not asked.
+	faulty bool
+	slack  time.Duration
 }
 
 // ReplaceOutdated replaces the supervisors of the folders within parent that run another binary than this process. It returns when none
 // is left, or the context ends.
 func ReplaceOutdated(ctx context.Context, parent string) {
-	delay := firstHandOver + rand.N(firstHandOver)
-	if rand.N(firstWaveOneIn) != 0 {
-		delay += laterWaveAfter
-	}
-	if wait.Sleep(ctx, delay) {
-		replacement{parent: parent, matches: runsAnotherBinary, slack: handOverSlack}.run(ctx)
-	}
+	replacement{parent: parent, matches: runsAnotherBinary, slack: handOverSlack}.run(ctx)
 }
 
 func runsAnotherBinary(procPath string) bool {
@@ -68,7 +51,7 @@ func runsAnotherBinary(procPath string) bool {
 	return err == nil && !os.SameFile(own, theirs)
 }
 
-// ReplaceByOrigin is ReplaceOutdated for the supervisors whose Origin is a withdrawn agent.
+// ReplaceByOrigin kills a supervisor whose Origin is a withdrawn agent, if anything fails under it before ReplaceOutdated has replaced it.
 func ReplaceByOrigin(ctx context.Context, parent string, withdrawn func(origin string) bool) {
 	matches := func(procPath string) bool {
 		environment, _ := os.ReadFile(procPath + "/environ")
@@ -79,46 +62,37 @@ func ReplaceByOrigin(ctx context.Context, parent string, withdrawn func(origin s
 		}
 		return false
 	}
-	replacement{parent: parent, matches: matches, faulty: true, askAfter: firstHandOver + rand.N(firstHandOver), slack: handOverSlack}.run(ctx)
+	replacement{parent: parent, matches: matches, faulty: true}.run(ctx)
 }
 
 // run spares a supervisor that has not answered its client, since nobody else has its sockets yet.
 func (r replacement) run(ctx context.Context) {
-	began, nextAsk := time.Now(), r.askAfter
-	asked := map[string]time.Time{} // when each folder's supervisor was first asked while it could have complied
-	owed := map[string]bool{}       // the folders whose supervisors have yet to be asked
+	asked := map[string]time.Time{}     // when each folder's supervisor was first asked while it could have complied
+	lastAsked := map[string]time.Time{} // and when it was last asked
 	for spared := true; spared; spared = spared && wait.Sleep(ctx, troubleLasts/5) {
 		spared = false
-		age := time.Since(began)
-		due := age >= nextAsk
-		if due {
-			nextAsk = age + min(max(age, r.slack), maxHandOverPause)
-		}
-		killEach(r.parent+"/", func(path, dir string) bool {
+		killEach(r.parent+"/", func(path, dir string) (kill bool) {
 			if !r.matches(path) || hasGivenWay(path) {
 				return false
 			}
-			ask := due || owed[dir]
-			if owed[dir] = ask; waitsForDisk(path) {
-				spared = true // It still passes clients on. Neither a hand-over nor a kill could end it, and no successor serves until it has ended.
-				return false
+			defer func() { spared = spared || !kill }()
+			if waitsForDisk(path) {
+				return false // It still passes clients on. Neither a hand-over nor a kill could end it, and no successor serves until it has ended.
+			} else if r.faulty {
+				return inTrouble(dir)
 			}
-			delete(owed, dir)
 			p, since := settledProgram(dir)
-			if at := asked[dir]; !at.IsZero() && (p == nil || since.After(at)) {
+			if p == nil || since.After(asked[dir]) {
 				delete(asked, dir) // It was right to stay, and is asked again.
-				nextAsk = min(nextAsk, age+r.slack)
 			}
-			if ask {
+			if first := p != nil && asked[dir].IsZero(); first || time.Since(lastAsked[dir]) >= r.slack {
 				askToHandOver(dir)
+				if lastAsked[dir] = time.Now(); first {
+					asked[dir] = lastAsked[dir]
+				}
 			}
-			if ask && p != nil && asked[dir].IsZero() {
-				asked[dir] = time.Now()
-			}
-			overdue := p != nil && !asked[dir].IsZero() && time.Since(asked[dir]) > 2*fleet.Millis(p.Release.GetRun().GetDrainMs())+r.slack
-			kill := (overdue && outlivesItsSupervisor(dir)) || (r.faulty && inTrouble(dir))
-			spared = spared || !kill
-			return kill
+			overdue := p != nil && time.Since(asked[dir]) > 2*fleet.Millis(p.Release.GetRun().GetDrainMs())+r.slack
+			return overdue && outlivesItsSupervisor(dir)
 		})
 	}
 }

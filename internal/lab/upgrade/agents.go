@@ -36,6 +36,11 @@ var faultyAgents = map[string]agent{
 		Old:  "syscall.Exec(path, ",
 		New:  "syscall.Exec(path+\"-planted\", ",
 	}}},
+	"no-checks": {"900.5.0", []mutation.Edit{{
+		File: "internal/host/supervisor/health.go",
+		Old:  "		if !errors.As(err, new(notMade)) {\n",
+		New:  "		if err = errors.New(\"planted\"); !errors.As(err, new(notMade)) {\n",
+	}}},
 	"no-connection": {"900.3.0", []mutation.Edit{{
 		File: "internal/host/agent/conn.go",
 		Old:  "relay, wire.HostLink)",

@@ -33,7 +33,7 @@ import (
 
 // Steps are what a run can do. Those of faultyAgents expect a rollback. Of the others, all but rollback upgrade to the sound agent:
 // power-cut cuts some hosts' power during its trial, and outage freezes the controllers once it has proved itself there.
-var Steps = []string{"crash", "hang", "no-connection", "no-programs", "sound", "power-cut", "outage", "rollback"}
+var Steps = []string{"crash", "hang", "no-connection", "no-programs", "no-checks", "sound", "power-cut", "outage", "rollback"}
 
 const (
 	patience = 4 * time.Minute

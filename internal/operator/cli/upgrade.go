@@ -285,6 +285,6 @@ func (c *checkup) versions(leader *api.DescribeResponse) {
 		return slices.Contains(agents, version) && !slices.ContainsFunc(agents, func(v string) bool { return fleet.IsNewer(v, version) })
 	})
 	if len(old) > 0 {
-		c.find(note, "versions", "supervisors have %s. Each follows its agent some minutes after an upgrade has ended. If one does not, drain its host", list(old))
+		c.find(note, "versions", "supervisors have %s. Each follows its agent once its program is healthy, and its clients have had one drain. If one does not, drain its host", list(old))
 	}
 }
