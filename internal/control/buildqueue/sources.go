@@ -73,6 +73,8 @@ func (q *Queue) SourceProblem(now time.Duration, svc *state.Service) string {
 		return ""
 	case now > max(q.lastCall, q.termBegan)+builderSilence:
 		return NoBuilder
+	case svc.ExplainWaitingTip() != "":
+		return svc.ExplainWaitingTip()
 	case q.cannotFollow(now, svc):
 		return fmt.Sprintf("%s cannot follow the branch, so check the service's source and that builder's access: %s",
 			e.builder, e.message)

@@ -102,6 +102,9 @@ func act(ctx context.Context, e *play.Experiment, options Options) error {
 			approving, stop := context.WithCancel(ctx)
 			defer stop()
 			clients.Go(func() { o.keepApproving(approving) })
+			if options.UntidyGit && o.HasSource() {
+				clients.Go(func() { bed.AcceptForcePushes(approving, s.Name) })
+			}
 			err := o.work(ctx, during)
 			<-healed
 			errs[i] = errors.Join(err, o.finish(ctx))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -93,6 +94,11 @@ func RunDay(ctx context.Context, c testbed.Config, plan day.Day) (*result.Result
 	if err := d.begin(ctx); err != nil {
 		return nil, err
 	}
+	var author sync.WaitGroup
+	defer author.Wait()
+	accepting, stop := context.WithCancel(ctx)
+	defer stop()
+	author.Go(func() { bed.AcceptForcePushes(accepting, dayService) })
 	d.play(ctx, slices.Concat(day.Morning, plan.Steps, []day.Step{{Pause: time.Second, Act: day.Rest}})...)
 	d.evening(ctx)
 

@@ -182,4 +182,5 @@ func (w *run) startFleet(size fleetSize, define func() error) {
 		builder.Side = world.AnySide
 		w.AddBuilder(builder, repository{w}, []string{serviceName})
 	}
+	w.every(lookForTipsEvery, w.people.acceptForcePush)
 }

@@ -102,9 +102,9 @@ func (b *builderNode) report(service string, branch []string, then func(t *Term,
 			reply(func() { then(t, false) })
 			return
 		}
-		seen := b.changeSince(service, record.Head, branch)
-		if len(seen.GetCommits()) == 0 {
-			reply(func() { then(t, true) })
+		seen := b.changeSince(record, branch)
+		if waits := seen.GetDoubted(); waits && seen.Tip == record.WaitingTip() || !waits && len(seen.GetCommits()) == 0 {
+			reply(func() { then(t, !waits) })
 			return
 		}
 		cmd := &api.Command{By: b.Name, Service: service, Kind: &api.Command_ObserveCommits{ObserveCommits: seen}}

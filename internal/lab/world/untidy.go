@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 )
 
 // An UntidyRepository is one whose branch has merge commits, and is now and then rewritten by a force push.
@@ -17,7 +18,9 @@ type UntidyRepository interface {
 
 // changeSince says how a branch differs from what a leader with some head knows. It is nil if that head is newer than the
 // builder's view of the branch, because another builder has been quicker.
-func (b *builderNode) changeSince(service, known string, branch []string) *api.ObserveCommitsRequest {
+// A tip that is no fast-forward is only reported, until an operator has accepted it or a commit under it.
+func (b *builderNode) changeSince(record *state.Service, branch []string) *api.ObserveCommitsRequest {
+	service, known := record.Name(), record.Head
 	seen := &api.ObserveCommitsRequest{Service: service, After: known}
 	shared := slices.Index(branch, known) + 1
 	if shared == 0 && known != "" {
@@ -25,6 +28,12 @@ func (b *builderNode) changeSince(service, known string, branch []string) *api.O
 		if !ok || slices.Contains(untidy.Branch(service), known) || !slices.Contains(untidy.Branch(service), head(branch)) {
 			return nil
 		}
+		accepted := slices.Index(branch, record.AcceptedTip)
+		if accepted < 0 {
+			seen.Doubted, seen.Tip = true, head(branch)
+			return seen
+		}
+		branch = branch[:accepted+1]
 		// The head of a branch that has only been cut short is reported again, since the fleet may run a later commit.
 		for former := untidy.Ancestry(service, known); shared < len(branch)-1 && branch[shared] == former[shared]; {
 			shared++
