@@ -9332,7 +9332,7 @@ const file_control_proto_rawDesc = "" +
 	"\rcontrol_build\x18\x19 \x01(\tR\fcontrolBuild\x12\x11\n" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\x12&\n" +
 	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith\x12(\n" +
-	"\x0fcommands_digest\x18\x9c1 \x01(\tR\x0ecommandsDigest2\xc3\x18\n" +
+	"\x0fcommands_digest\x18\x9c1 \x01(\tR\x0ecommandsDigest2\x94\x19\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -9349,7 +9349,9 @@ const file_control_proto_rawDesc = "" +
 	"\fStartRollout\x12!.fleetwave.v1.StartRolloutRequest\x1a\x15.fleetwave.v1.Rollout\x12D\n" +
 	"\n" +
 	"GetRollout\x12\x1f.fleetwave.v1.GetRolloutRequest\x1a\x15.fleetwave.v1.Rollout\x12U\n" +
-	"\fListRollouts\x12!.fleetwave.v1.ListRolloutsRequest\x1a\".fleetwave.v1.ListRolloutsResponse\x12@\n" +
+	"\fListRollouts\x12!.fleetwave.v1.ListRolloutsRequest\x1a\".fleetwave.v1.ListRolloutsResponse\x12O\n" +
+	"\n" +
+	"FindTarget\x12\x1f.fleetwave.v1.FindTargetRequest\x1a .fleetwave.v1.FindTargetResponse\x12@\n" +
 	"\bRollback\x12\x1d.fleetwave.v1.RollbackRequest\x1a\x15.fleetwave.v1.Rollout\x12;\n" +
 	"\aLiftBar\x12\x1c.fleetwave.v1.LiftBarRequest\x1a\x12.fleetwave.v1.Done\x12:\n" +
 	"\x05Steer\x12\x1a.fleetwave.v1.SteerRequest\x1a\x15.fleetwave.v1.Rollout\x12>\n" +
@@ -9694,114 +9696,116 @@ var file_control_proto_depIdxs = []int32{
 	28,  // 128: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
 	29,  // 129: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
 	30,  // 130: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	35,  // 131: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	37,  // 132: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	38,  // 133: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	36,  // 134: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	39,  // 135: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	45,  // 136: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	48,  // 137: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	44,  // 138: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	43,  // 139: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	43,  // 140: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	43,  // 141: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
-	42,  // 142: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	50,  // 143: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	54,  // 144: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	56,  // 145: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	55,  // 146: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	133, // 147: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	134, // 148: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	58,  // 149: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	59,  // 150: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	6,   // 151: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	65,  // 152: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	67,  // 153: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	66,  // 154: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	66,  // 155: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	62,  // 156: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	64,  // 157: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	68,  // 158: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	69,  // 159: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	71,  // 160: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	72,  // 161: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	72,  // 162: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	87,  // 163: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	135, // 164: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	136, // 165: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	90,  // 166: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	93,  // 167: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	14,  // 168: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	92,  // 169: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	88,  // 170: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	94,  // 171: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	95,  // 172: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	102, // 173: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	104, // 174: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	99,  // 175: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	101, // 176: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 177: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 178: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	18,  // 179: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	23,  // 180: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 181: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 182: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	9,   // 183: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	12,  // 184: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 185: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	25,  // 186: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	137, // 187: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	126, // 188: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	126, // 189: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	31,  // 190: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	126, // 191: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 192: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	126, // 193: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	126, // 194: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	40,  // 195: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	47,  // 196: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	49,  // 197: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 198: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 199: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 200: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 201: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	3,   // 202: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	51,  // 203: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	124, // 204: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	57,  // 205: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 206: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 207: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	138, // 208: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 209: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	60,  // 210: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	7,   // 211: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	3,   // 212: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	68,  // 213: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 214: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 215: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	63,  // 216: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 217: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	70,  // 218: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	18,  // 219: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 220: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	73,  // 221: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	73,  // 222: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	91,  // 223: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	139, // 224: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	91,  // 225: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	91,  // 226: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	123, // 227: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	15,  // 228: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 229: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	89,  // 230: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	3,   // 231: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	97,  // 232: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	103, // 233: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 234: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	100, // 235: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 236: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	177, // [177:237] is the sub-list for method output_type
-	117, // [117:177] is the sub-list for method input_type
+	32,  // 131: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
+	35,  // 132: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	37,  // 133: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	38,  // 134: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	36,  // 135: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	39,  // 136: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	45,  // 137: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	48,  // 138: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	44,  // 139: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	43,  // 140: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	43,  // 141: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	43,  // 142: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	42,  // 143: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	50,  // 144: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	54,  // 145: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	56,  // 146: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	55,  // 147: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	133, // 148: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	134, // 149: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	58,  // 150: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	59,  // 151: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	6,   // 152: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	65,  // 153: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	67,  // 154: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	66,  // 155: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	66,  // 156: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	62,  // 157: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	64,  // 158: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	68,  // 159: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	69,  // 160: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	71,  // 161: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	72,  // 162: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	72,  // 163: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	87,  // 164: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	135, // 165: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	136, // 166: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	90,  // 167: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	93,  // 168: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	14,  // 169: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	92,  // 170: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	88,  // 171: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	94,  // 172: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	95,  // 173: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	102, // 174: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	104, // 175: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	99,  // 176: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	101, // 177: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 178: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 179: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	18,  // 180: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	23,  // 181: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 182: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 183: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	9,   // 184: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	12,  // 185: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 186: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	25,  // 187: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	137, // 188: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	126, // 189: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	126, // 190: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	31,  // 191: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	33,  // 192: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	126, // 193: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 194: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	126, // 195: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	126, // 196: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	40,  // 197: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	47,  // 198: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	49,  // 199: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 200: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 201: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 202: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 203: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	3,   // 204: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	51,  // 205: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	124, // 206: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	57,  // 207: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 208: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 209: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	138, // 210: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 211: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	60,  // 212: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	7,   // 213: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	3,   // 214: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	68,  // 215: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 216: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 217: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	63,  // 218: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 219: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	70,  // 220: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	18,  // 221: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 222: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	73,  // 223: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	73,  // 224: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	91,  // 225: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	139, // 226: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	91,  // 227: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	91,  // 228: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	123, // 229: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	15,  // 230: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 231: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	89,  // 232: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	3,   // 233: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	97,  // 234: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	103, // 235: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 236: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	100, // 237: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 238: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	178, // [178:239] is the sub-list for method output_type
+	117, // [117:178] is the sub-list for method input_type
 	117, // [117:117] is the sub-list for extension type_name
 	117, // [117:117] is the sub-list for extension extendee
 	0,   // [0:117] is the sub-list for field type_name

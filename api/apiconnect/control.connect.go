@@ -73,6 +73,8 @@ const (
 	ControlGetRolloutProcedure = "/fleetwave.v1.Control/GetRollout"
 	// ControlListRolloutsProcedure is the fully-qualified name of the Control's ListRollouts RPC.
 	ControlListRolloutsProcedure = "/fleetwave.v1.Control/ListRollouts"
+	// ControlFindTargetProcedure is the fully-qualified name of the Control's FindTarget RPC.
+	ControlFindTargetProcedure = "/fleetwave.v1.Control/FindTarget"
 	// ControlRollbackProcedure is the fully-qualified name of the Control's Rollback RPC.
 	ControlRollbackProcedure = "/fleetwave.v1.Control/Rollback"
 	// ControlLiftBarProcedure is the fully-qualified name of the Control's LiftBar RPC.
@@ -190,6 +192,9 @@ type ControlClient interface {
 	StartRollout(context.Context, *api.StartRolloutRequest) (*api.Rollout, error)
 	GetRollout(context.Context, *api.GetRolloutRequest) (*api.Rollout, error)
 	ListRollouts(context.Context, *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error)
+	// Rollback, LiftBar, Steer, Approve and Thaw must name their target, so that a repeat cannot hit anything else. This looks up the
+	// present target of such an order, and changes nothing. Call it once, and send every try of the order with what it answers.
+	FindTarget(context.Context, *api.FindTargetRequest) (*api.FindTargetResponse, error)
 	// Ends a running rollout, or withdraws a success. Its build is barred if it brought one. If the
 	// running rollout only repeats the last success, it does both, and answers with the success.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error)
@@ -339,6 +344,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			httpClient,
 			baseURL+ControlListRolloutsProcedure,
 			connect.WithSchema(controlMethods.ByName("ListRollouts")),
+			connect.WithClientOptions(opts...),
+		),
+		findTarget: connect.NewClient[api.FindTargetRequest, api.FindTargetResponse](
+			httpClient,
+			baseURL+ControlFindTargetProcedure,
+			connect.WithSchema(controlMethods.ByName("FindTarget")),
 			connect.WithClientOptions(opts...),
 		),
 		rollback: connect.NewClient[api.RollbackRequest, api.Rollout](
@@ -540,6 +551,7 @@ type controlClient struct {
 	startRollout     *connect.Client[api.StartRolloutRequest, api.Rollout]
 	getRollout       *connect.Client[api.GetRolloutRequest, api.Rollout]
 	listRollouts     *connect.Client[api.ListRolloutsRequest, api.ListRolloutsResponse]
+	findTarget       *connect.Client[api.FindTargetRequest, api.FindTargetResponse]
 	rollback         *connect.Client[api.RollbackRequest, api.Rollout]
 	liftBar          *connect.Client[api.LiftBarRequest, api.Done]
 	steer            *connect.Client[api.SteerRequest, api.Rollout]
@@ -692,6 +704,15 @@ func (c *controlClient) GetRollout(ctx context.Context, req *api.GetRolloutReque
 // ListRollouts calls fleetwave.v1.Control.ListRollouts.
 func (c *controlClient) ListRollouts(ctx context.Context, req *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error) {
 	response, err := c.listRollouts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindTarget calls fleetwave.v1.Control.FindTarget.
+func (c *controlClient) FindTarget(ctx context.Context, req *api.FindTargetRequest) (*api.FindTargetResponse, error) {
+	response, err := c.findTarget.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -981,6 +1002,9 @@ type ControlHandler interface {
 	StartRollout(context.Context, *api.StartRolloutRequest) (*api.Rollout, error)
 	GetRollout(context.Context, *api.GetRolloutRequest) (*api.Rollout, error)
 	ListRollouts(context.Context, *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error)
+	// Rollback, LiftBar, Steer, Approve and Thaw must name their target, so that a repeat cannot hit anything else. This looks up the
+	// present target of such an order, and changes nothing. Call it once, and send every try of the order with what it answers.
+	FindTarget(context.Context, *api.FindTargetRequest) (*api.FindTargetResponse, error)
 	// Ends a running rollout, or withdraws a success. Its build is barred if it brought one. If the
 	// running rollout only repeats the last success, it does both, and answers with the success.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error)
@@ -1126,6 +1150,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		ControlListRolloutsProcedure,
 		svc.ListRollouts,
 		connect.WithSchema(controlMethods.ByName("ListRollouts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlFindTargetHandler := connect.NewUnaryHandlerSimple(
+		ControlFindTargetProcedure,
+		svc.FindTarget,
+		connect.WithSchema(controlMethods.ByName("FindTarget")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlRollbackHandler := connect.NewUnaryHandlerSimple(
@@ -1338,6 +1368,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlGetRolloutHandler.ServeHTTP(w, r)
 		case ControlListRolloutsProcedure:
 			controlListRolloutsHandler.ServeHTTP(w, r)
+		case ControlFindTargetProcedure:
+			controlFindTargetHandler.ServeHTTP(w, r)
 		case ControlRollbackProcedure:
 			controlRollbackHandler.ServeHTTP(w, r)
 		case ControlLiftBarProcedure:
@@ -1461,6 +1493,10 @@ func (UnimplementedControlHandler) GetRollout(context.Context, *api.GetRolloutRe
 
 func (UnimplementedControlHandler) ListRollouts(context.Context, *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListRollouts is not implemented"))
+}
+
+func (UnimplementedControlHandler) FindTarget(context.Context, *api.FindTargetRequest) (*api.FindTargetResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.FindTarget is not implemented"))
 }
 
 func (UnimplementedControlHandler) Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error) {

@@ -93,7 +93,7 @@ func TestClientsAreToldTheTruthWhileControllersFreeze(t *testing.T) {
 	}
 	first := leader()
 	phase(syscall.SIGSTOP, first)
-	_, err = steady.Thaw(ctx, &api.ServiceOrder{Service: "s"})
+	_, err = steady.Freeze(ctx, &api.ServiceOrder{Service: "s", Reason: "the next leader takes orders"})
 	ok(err)
 	second := leader()
 	phase(syscall.SIGSTOP, second)

@@ -28,6 +28,9 @@ const (
 	LinkTimeout = 4 * time.Second
 	// ClientPatience is how long a client looks for a leader before it reports that there is none.
 	ClientPatience = 6 * time.Second
+	// While `ship` uploads a build, it registers it again every UploadNoticeEvery. After UploadNoticeLife without that, it counts as gone.
+	UploadNoticeEvery = 2 * time.Second
+	UploadNoticeLife  = 10 * time.Second
 )
 
 // Reports from hosts, and proofs of their health.
@@ -107,6 +110,8 @@ const UnlistedGrace = 30 * time.Second
 const (
 	// A link survives several late heartbeats.
 	_ = uint64(LinkTimeout - 4*HeartbeatEvery)
+	// A failover does not hide an upload.
+	_ = uint64(UploadNoticeLife - UploadNoticeEvery - FailoverTime)
 	// A failover does not make a client give up.
 	_ = uint64(ClientPatience - FailoverTime)
 	// A failover does not make a host start a build without a permit. Neither does a leader that dies without closing its

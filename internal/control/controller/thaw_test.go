@@ -22,7 +22,10 @@ func TestThawsAmidOtherOrdersEndNoController(t *testing.T) {
 			_, err := admin.ApplyService(ctx, &api.ApplyServiceRequest{Service: &api.Service{Name: name, Run: &api.Run{Command: []string{"./run"}}}})
 			for round := 0; round < 50 && err == nil; round++ {
 				if _, err = admin.Freeze(ctx, &api.ServiceOrder{Service: name, Reason: "a sale"}); err == nil {
-					_, err = admin.Thaw(ctx, &api.ServiceOrder{Service: name})
+					thaw := &api.ServiceOrder{Service: name}
+					if err = admin.Aim(ctx, thaw); err == nil {
+						_, err = admin.Thaw(ctx, thaw)
+					}
 				}
 			}
 			if err != nil {

@@ -197,7 +197,10 @@ func TestAnApprovalOfACommitLetsInNoOtherRelease(t *testing.T) {
 	if r.Do(approve("newest")).Err == nil {
 		t.Error("a second approval of a build that was through approved new settings")
 	}
-	refused("", "just after an approval")
+	plain := approveCommit("")
+	if plain.Service = service; r.Aim(plain, r.Time) == nil {
+		t.Errorf("just after an approval, one that names nothing is for {%v}", plain)
+	}
 	r.Must(&api.Command{By: "ann", Kind: &api.Command_Approve{Approve: &api.ApproveRequest{Rollout: r.Svc().StableIn(1).Rollout}}})
 }
 

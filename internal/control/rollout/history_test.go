@@ -283,7 +283,7 @@ func (h *history) act() {
 	})
 	add(4, func() { h.setPassword(oneOf(h, "ok", "ok", "ok", "bad", "badc")) })
 	order(4, &api.Command{Kind: &api.Command_Rollback{
-		Rollback: &api.RollbackRequest{Stage: stage, Rollout: oneOf(h, svc.MeantByRollback("ann", stage, h.Time), recent(h, svc.Rollouts)).GetId()},
+		Rollback: &api.RollbackRequest{Stage: stage, Rollout: oneOf(h, h.meantByRollback(stage), recent(h, svc.Rollouts)).GetId()},
 	}})
 	order(8, thawOrder())
 	add(12, func() { h.approveIn(stage) })
@@ -423,4 +423,11 @@ func (h *history) checkLive(svc *state.Service) {
 			}
 		}
 	}
+}
+
+// meantByRollback returns the rollout that a lookup finds for a plain rollback, or nil.
+func (h *history) meantByRollback(stage string) *api.Rollout {
+	plain := &api.Command{By: "ann", Service: h.Svc().Name(), Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Stage: stage}}}
+	found, _ := h.FindTarget(plain, h.Time)
+	return h.Svc().Rollout(found.GetTarget().GetRollout())
 }

@@ -35,7 +35,10 @@ func TestTwoRollbacksOfOneBuildUndoOnlyThatBuild(t *testing.T) {
 			}
 			r.order(rollback())
 			want := between(r)
-			r.order(rollback())
+			second := rollback()
+			if second.Service = service; r.Aim(second, r.Time) == nil { // Otherwise the lookup has refused it.
+				r.order(second)
+			}
 			if r.runFor(time.Minute); r.Svc().Stable().Build != statetest.BuildID(want) || len(r.Svc().Bars) != 1 {
 				t.Errorf("hosts run %v, and the bars are %v", r.Svc().Stable(), r.Svc().Bars)
 			}

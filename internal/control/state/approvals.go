@@ -16,15 +16,8 @@ func (s *State) approve(svc *Service, by string, req *api.ApproveRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	if other := s.justApproved(svc, stage, w); other != nil && req.Build+req.Commit+req.Rollout == "" {
-		return nil, reject(Conflict, "an older release has been approved already, of build %s, so an approval now would be for %s: "+
-			"to give that on purpose, run `fleetwave approve %s --rollout %s`",
-			fleet.Short(other.Build), fleet.DescribeRelease(w.Release, other), svc.Name(), w.Release.Rollout)
-	}
-	before := svc.Rollout(w.Release.Rollout)
-	if before.GetApprovedBy() != "" && s.now() < fleet.Millis(before.Accepted.FleetMs)+mayBeUnseenFor && req.Stage+req.Rollout == "" {
-		return nil, reject(Conflict, "%s has just approved that release for stage %s, so an approval now would be for the next gate: "+
-			"to give that on purpose, add --stage %s", before.ApprovedBy, before.Stage, svc.Spec.Stages[stage].Name)
+	if err := svc.checkNamesGate(req, stage, w); err != nil && req.Build+req.Commit != "" {
+		return nil, err
 	}
 	w.ApprovedBy, w.ApprovedDespite = by, strings.Join(svc.obsoleteBecause(stage, w.Release), "; ")
 	s.record(by, "approved %s%s of %s for stage %s%s", fleet.DescribeRelease(w.Release, svc.StableIn(stage)),
@@ -32,21 +25,11 @@ func (s *State) approve(svc *Service, by string, req *api.ApproveRequest) (*api.
 	return cmp.Or(svc.Rollout(w.Release.Rollout), svc.Latest()), nil
 }
 
-// justApproved returns an approved release that somebody who names none may mean in place of w, or nil. It is still at the gate, or has
-// only just passed it while w was waiting behind it.
-func (s *State) justApproved(svc *Service, stage int, w *api.WaitingRelease) *api.Release {
-	for _, other := range svc.Stages[stage].Waiting {
-		if other.ApprovedBy != "" && other.Release.Sequence < w.Release.Sequence && svc.Obsolete(stage, other) == "" {
-			return other.Release
-		}
-	}
-	for _, r := range slices.Backward(svc.Rollouts) {
-		if r.Accepted.FleetMs < w.Since.FleetMs || s.now() >= fleet.Millis(r.Accepted.FleetMs)+mayBeUnseenFor || r.Id == w.Release.Rollout {
-			break
-		}
-		if int(r.StageIndex) == stage && r.ApprovedBy != "" {
-			return r.Release
-		}
+// checkNamesGate refuses an approval that names no gate, for a release that has been approved at the one before. It may be a repeat of that.
+func (svc *Service) checkNamesGate(req *api.ApproveRequest, stage int, w *api.WaitingRelease) error {
+	if before := svc.Rollout(w.Release.Rollout); before.GetApprovedBy() != "" && req.Stage+req.Rollout == "" {
+		return reject(Conflict, "%s has approved that release for stage %s, so an approval now would be for the next gate: "+
+			"to give that on purpose, add --stage %s", before.ApprovedBy, before.Stage, svc.Spec.Stages[stage].Name)
 	}
 	return nil
 }

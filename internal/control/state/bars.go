@@ -113,7 +113,16 @@ func (s *State) liftBarOnOrder(svc *Service, by string, req *api.LiftBarRequest)
 	if req.Reason == "" {
 		return reject(Invalid, "lifting a bar needs a reason: say what was at fault, if the build was not")
 	}
-	search := search[string]{what: "barred build", prefix: req.Build}
+	build, err := svc.findBarred(req.Build)
+	if err == nil {
+		s.liftBar(svc, by, build, req.Reason)
+	}
+	return err
+}
+
+// findBarred returns the build that is barred or held back, and whose id starts with prefix.
+func (svc *Service) findBarred(prefix string) (string, error) {
+	search := search[string]{what: "barred build", prefix: prefix}
 	for _, bar := range svc.Bars {
 		search.consider(bar.Build, bar.Build)
 	}
@@ -122,14 +131,10 @@ func (s *State) liftBarOnOrder(svc *Service, by string, req *api.LiftBarRequest)
 			search.consider(b.Id, b.Id)
 		}
 	}
-	if _, old := svc.findOldBar(req.Build); old && svc.Build(req.Build) == nil {
-		search.consider(req.Build, req.Build)
+	if _, old := svc.findOldBar(prefix); old && svc.Build(prefix) == nil {
+		search.consider(prefix, prefix)
 	}
-	build, err := search.result()
-	if err == nil {
-		s.liftBar(svc, by, build, req.Reason)
-	}
-	return err
+	return search.result()
 }
 
 // heldBack reports whether a build has failed on the canaries, and so may run nowhere else until it has been cleared.

@@ -30,17 +30,8 @@ func (s *State) checkExpected(cmd *api.Command) error {
 		}
 		return nil
 	}
-	steer, r := cmd.GetSteer(), svc.Running()
-	if r != nil && steer.GetRollout() == r.Id {
-		if steer.Wave != 0 && int(steer.Wave) != len(r.Waves) {
-			return reject(Conflict, "this order was given in wave %d, and rollout %s is in wave %d", steer.Wave, r.Id, len(r.Waves))
-		}
-		if steer.PausedBy != "" && r.PausedBy != "" && steer.PausedBy != r.PausedBy {
-			return reject(Conflict, "rollout %s has been paused again since, by %s", r.Id, r.PausedBy)
-		}
-	}
-	if seen := cmd.GetThaw().GetFrozenBecause(); seen != "" && svc.FrozenBecause != "" && seen != svc.FrozenBecause {
-		return reject(Conflict, "%s has been frozen again since: %s", svc.Name(), svc.FrozenBecause)
+	if err := s.checkTarget(svc, cmd); err != nil {
+		return err
 	}
 	if cmd.IfFileVersion != nil && *cmd.IfFileVersion != svc.FileVersion {
 		return reject(Conflict, "the file of %s has changed since that plan, and is at version %d: run `fleetwave plan` again", svc.Name(), svc.FileVersion)

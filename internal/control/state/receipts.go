@@ -48,10 +48,38 @@ func (s *State) Receipt(cmd *api.Command) (r *api.OrderReceipt, repeats bool) {
 	for _, r := range s.Receipts(cmd.By, cmd.Key) {
 		if r.By == cmd.By || r.Order == describeOrder(cmd) && r.ReasonChecksum == reasonChecksum(cmd) {
 			// Version 0.1.0 kept no digest.
-			return r, r.Digest == nil || bytes.Equal(r.Digest, orderDigest(cmd)) && s.isBuildOfReceipt(r, orderedBuild(cmd))
+			return r, r.Digest == nil || isOrderOfReceipt(r, cmd) && s.isBuildOfReceipt(r, orderedBuild(cmd))
 		}
 	}
 	return nil, false
+}
+
+// isOrderOfReceipt allows for a repeat that leaves out the target, which the first try may have looked up.
+func isOrderOfReceipt(r *api.OrderReceipt, cmd *api.Command) bool {
+	if bytes.Equal(r.Digest, orderDigest(cmd)) {
+		return true
+	} else if TargetedOrder(cmd) == nil {
+		return false
+	}
+	cmd = proto.CloneOf(cmd)
+	fleet.FillTarget(TargetedOrder(cmd), targetOfReceipt(r, cmd))
+	if bytes.Equal(r.Digest, orderDigest(cmd)) {
+		return true
+	}
+	steer := cmd.GetSteer()
+	if steer == nil || r.Target != nil || steer.Rollout != r.Rollout {
+		return false
+	}
+	steer.ByService = true // Up to version 0.4.0, this took the place of the rollout in the digest.
+	return bytes.Equal(r.Digest, orderDigest(cmd))
+}
+
+// targetOfReceipt returns the target that a repeat is to be sent with. A receipt from version 0.4.0 or before has only the rollout that was steered.
+func targetOfReceipt(r *api.OrderReceipt, repeat *api.Command) *api.OrderTarget {
+	if r.Target == nil && repeat.GetSteer() != nil {
+		return &api.OrderTarget{Rollout: r.Rollout}
+	}
+	return r.Target
 }
 
 // reasonChecksum tells two people's freezes apart, which have nothing but their reasons. It is zero for other orders.
@@ -108,6 +136,9 @@ func newReceipt(cmd *api.Command) *api.OrderReceipt {
 	r := beginReceipt(cmd)
 	r.By, r.Key, r.Order, r.Digest = cmd.By, cmd.Key, describeOrder(cmd), orderDigest(cmd)
 	r.ReasonChecksum = reasonChecksum(cmd)
+	if target := fleet.TargetOf(TargetedOrder(cmd)); proto.Size(target) <= maxOrderNameBytes { // Any longer one names nothing.
+		r.Target = target
+	}
 	return r
 }
 
@@ -202,12 +233,8 @@ func orderDigest(cmd *api.Command) []byte {
 		if kind.Publish.Failure != "" {
 			kind.Publish.Failure = "failed"
 		}
-	case *api.Command_Rollback: // Where the operator named no rollout, a repeat may be taken to mean a newer one.
-		if cmd.RolloutPinned {
-			kind.Rollback.Rollout = ""
-		}
 	case *api.Command_Steer:
-		if kind.Steer.PausedBy = ""; kind.Steer.ByService { // A repeat finds the rollout resumed.
+		if kind.Steer.PausedBy = ""; kind.Steer.ByService { // A repeat finds the rollout resumed, or a newer one.
 			kind.Steer.Rollout = ""
 		}
 	case *api.Command_SetSecret: // The id stands for the value, which is encrypted differently each time.

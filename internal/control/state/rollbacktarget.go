@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,51 +11,21 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// This file finds the one rollout that an operator's rollback is about. See journal/bugs/OR1-two-rollbacks-at-once.md.
+// This file checks that the rollout which a rollback names can be undone, and that nothing unseen goes with it.
 
-// mayBeUnseenFor is how long after a rollback or an approval somebody may give the same order without knowing of it.
-const mayBeUnseenFor = 2 * time.Minute
-
-// MeantByRollback returns the rollout to which a rollback that names none is pinned when it arrives. It is nil only if there is none to undo.
-// If the operator may have in mind one that has been undone already, it is that one, so that the order is refused.
-func (svc *Service) MeantByRollback(by, stage string, now time.Duration) *api.Rollout {
-	var newest *api.Rollout
-	shippedSince := false
-	for _, r := range slices.Backward(svc.Rollouts) {
-		if stage != "" && r.Stage != stage {
-			continue
-		}
-		newest = cmp.Or(newest, r)
-		if isUndone(r) && (r == newest || r.Ending.Cause != api.Cause_CAUSE_OVERTAKEN) {
-			// Whoever ships after a rollout has failed knows of the failure. An operator's rollback may be a colleague's, under the same name.
-			seen := shippedSince && r.Withdrawal == nil && r.Ending.Cause != api.Cause_CAUSE_OPERATOR
-			nothingSince := r == newest || undoneMs(r) > newest.Accepted.FleetMs && newest.Ending != nil
-			if nothingSince || !seen && now < fleet.Millis(undoneMs(r))+mayBeUnseenFor {
-				return r
-			}
-		}
-		shippedSince = shippedSince || r.OrderedBy == by && r.ChosenBecause == "" && !r.SettingsOnly
+// checkOneAim refuses a rollback that mixes its forms.
+func checkOneAim(req *api.RollbackRequest) error {
+	if req.Secret != "" && req.To+req.Stage+req.Rollout != "" || req.To != "" && req.Stage != "" {
+		return reject(Invalid, "a rollback can name a release to go to, or a secret, or a stage, but only one of those")
 	}
-	usual, _ := svc.inForce(stage)
-	return usual
-}
-
-// justRolledBack returns the rollouts that were withdrawn, or ended by an operator's rollback, so recently that a colleague may not know.
-func (s *State) justRolledBack(svc *Service) (rollouts []*api.Rollout) {
-	for _, r := range svc.Rollouts {
-		rolledBack := r.Withdrawal != nil || r.Ending.GetCause() == api.Cause_CAUSE_OPERATOR
-		if rolledBack && s.now() < fleet.Millis(undoneMs(r))+mayBeUnseenFor {
-			rollouts = append(rollouts, r)
-		}
-	}
-	return rollouts
+	return nil
 }
 
 func undoneMs(r *api.Rollout) int64 {
 	return cmp.Or(r.Withdrawal.GetCommitted(), r.Ending.Ended).FleetMs
 }
 
-// inForce returns the running rollout, or else that of the stable release, or nil. If a stage is named, only its rollouts count.
+// inForce returns the running rollout, or else that of the stable release. If a stage is named, only its rollouts count.
 func (svc *Service) inForce(stageName string) (r *api.Rollout, err error) {
 	stage := 0
 	if stageName != "" {
@@ -67,17 +36,17 @@ func (svc *Service) inForce(stageName string) (r *api.Rollout, err error) {
 	if r := svc.Running(); r != nil && (stageName == "" || int(r.StageIndex) == stage) {
 		return r, nil
 	}
-	return svc.Rollout(svc.StableIn(stage).GetRollout()), nil
+	if r = svc.Rollout(svc.StableIn(stage).GetRollout()); r == nil {
+		return nil, reject(Conflict, "%s has no rollout to undo: ship the build that you want", svc.Name())
+	}
+	return r, nil
 }
 
 // rolloutToUndo returns the rollout that an operator's rollback is about: the one that it names, or else the one in force.
-func (s *State) rolloutToUndo(svc *Service, req *api.RollbackRequest, pinned bool) (*api.Rollout, error) {
+func (s *State) rolloutToUndo(svc *Service, req *api.RollbackRequest) (*api.Rollout, error) {
 	usual, err := svc.inForce(req.Stage)
 	if err != nil {
 		return nil, err
-	}
-	if usual == nil || pinned && req.Rollout == "" {
-		return nil, reject(Conflict, "%s has no rollout to undo: ship the build that you want", svc.Name())
 	}
 	usual = svc.pastRepeat(usual)
 	owner, named, _ := s.FindRollout(req.Rollout)

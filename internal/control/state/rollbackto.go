@@ -14,24 +14,13 @@ import (
 
 // rollBackTo undoes every release after one that an operator names. It returns the newest rollout that it has undone.
 func (s *State) rollBackTo(svc *Service, cmd *api.Command, req *api.RollbackRequest) (*api.Rollout, error) {
-	if svc.Stable() == nil {
-		return nil, reject(Conflict, "%s has no release to go back to: ship one", svc.Name())
-	}
-	target, err := svc.findKeptRelease(req.To)
+	target, bad, err := svc.wayBackTo(req.To)
 	if err != nil {
 		return nil, err
 	}
-	bad := svc.Running()
-	undoesRunning := bad != nil && bad.Release.Sequence >= svc.Stable().Sequence && codeOf(bad.Release) != codeOf(target)
-	if !undoesRunning {
-		bad = svc.broughtCode(svc.Rollout(svc.Stable().Rollout))
-	}
-	if !undoesRunning && (bad == nil || codeOf(svc.Stable()) == codeOf(target)) {
-		return nil, reject(Conflict, "%s runs that build with those settings already: a secret goes back only with --secret", svc.Name())
-	}
 	passedEveryStage := svc.passedEveryStage(target)
 	f := svc.faultSince(target, bad)
-	if err := cmp.Or(s.checkNotJustReturnedTo(svc, target, bad), s.checkReturns(svc, cmd, f), s.checkWayBack(svc, target, passedEveryStage)); err != nil {
+	if err := cmp.Or(s.checkNoneNewer(svc, req.Rollout, bad), s.checkReturns(svc, cmd, f), s.checkWayBack(svc, target, passedEveryStage)); err != nil {
 		return nil, err
 	}
 	for i := range svc.Stages {
@@ -52,16 +41,33 @@ func (s *State) rollBackTo(svc *Service, cmd *api.Command, req *api.RollbackRequ
 	return bad, nil
 }
 
-// checkNotJustReturnedTo refuses to go back to a release again, if a rollback has only just gone there and something has shipped since.
-func (s *State) checkNotJustReturnedTo(svc *Service, target *api.Release, bad *api.Rollout) error {
-	for _, undone := range s.justRolledBack(svc) {
-		if slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
-			inBetween := target.Sequence < undone.Release.Sequence && undone.Release.Sequence < r.Release.Sequence
-			return inBetween && r.StageIndex == 0 && r.Previous.GetSequence() == target.Sequence && !isUndone(r)
-		}) {
-			return reject(Conflict, "%s has just been rolled back to that release, and rollout %s may be the fix: "+
-				"to undo that on purpose, run `fleetwave rollback %[1]s --rollout %[2]s`", svc.Name(), bad.Id)
-		}
+// wayBackTo returns the kept release that an operator names, and the newest rollout that a rollback to it would undo.
+func (svc *Service) wayBackTo(prefix string) (target *api.Release, bad *api.Rollout, err error) {
+	if svc.Stable() == nil {
+		return nil, nil, reject(Conflict, "%s has no release to go back to: ship one", svc.Name())
+	}
+	if target, err = svc.findKeptRelease(prefix); err != nil {
+		return nil, nil, err
+	}
+	bad = svc.Running()
+	undoesRunning := bad != nil && bad.Release.Sequence >= svc.Stable().Sequence && codeOf(bad.Release) != codeOf(target)
+	if !undoesRunning {
+		bad = svc.broughtCode(svc.Rollout(svc.Stable().Rollout))
+	}
+	if !undoesRunning && (bad == nil || codeOf(svc.Stable()) == codeOf(target)) {
+		return nil, nil, reject(Conflict, "%s runs that build with those settings already: a secret goes back only with --secret", svc.Name())
+	}
+	return target, bad, nil
+}
+
+// checkNoneNewer refuses a rollback to a release if it would undo a rollout that is newer than the one that it names.
+func (s *State) checkNoneNewer(svc *Service, newest string, bad *api.Rollout) error {
+	switch _, named, err := s.FindRolloutOf([]*Service{svc}, cmp.Or(newest, bad.Id)); {
+	case err != nil:
+		return err
+	case bad.Release.Sequence > named.Release.Sequence:
+		return reject(Conflict, "a rollback now would undo rollout %[1]s, of %[3]s, which came after rollout %[2]s and may be the fix: "+
+			"to undo that too, give --rollout %[1]s", bad.Id, named.Id, fleet.DescribeRelease(bad.Release, bad.Previous))
 	}
 	return nil
 }

@@ -29,9 +29,7 @@ func TestAnOrderToStopFirstCoversOnlyWhatHasBeenRolledBackSoFar(t *testing.T) {
 	}
 
 	v4 := opened(l, "v4")
-	guessed := stopFirst(v2)
-	guessed.RolloutPinned = true
-	rejected(l, guessed, "rolled back already")
+	lookupRefuses(l, stopFirst(""), "rolled back already")
 	l.Must(stopFirst(v2))
 	if !covers(v2) || covers(v4) || l.Svc().Running() == nil || l.Svc().Stable().Rollout != v1 {
 		t.Errorf("after an order about a rollout that was rolled back already, the goal is {%v}", l.Svc().Goal)

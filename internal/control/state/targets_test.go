@@ -61,17 +61,17 @@ func TestASecondApprovalMustNameItsRelease(t *testing.T) {
 	behindAnApproval(l)
 	v2, v3 := shipped(l, "v2"), shipped(l, "v3")
 	pass := func(rollout string) { l.Must(succeed(entered(l, 1, l.Svc().Rollout(rollout).Release.Sequence), 3)) }
-	l.Must(approval(&api.ApproveRequest{}))
-	rejected(l, approval(&api.ApproveRequest{}), "--rollout "+v3)
+	l.Must(aimed(l, approval(&api.ApproveRequest{})))
+	lookupRefuses(l, approval(&api.ApproveRequest{}), "--rollout "+v3)
 	pass(v2)
-	rejected(l, approval(&api.ApproveRequest{Stage: "s1"}), "--rollout "+v3)
+	lookupRefuses(l, approval(&api.ApproveRequest{Stage: "s1"}), "--rollout "+v3)
 	l.Time += 2 * time.Minute
-	l.Must(approval(&api.ApproveRequest{}))
+	l.Must(aimed(l, approval(&api.ApproveRequest{})))
 	pass(v3)
 
 	// Nothing waited beside this one.
 	shipped(l, "v4")
-	l.Must(approval(&api.ApproveRequest{}))
+	l.Must(aimed(l, approval(&api.ApproveRequest{})))
 }
 
 func TestAnApprovalOfACommitOrBuildIsNotForALaterRelease(t *testing.T) {
@@ -105,7 +105,10 @@ func TestWhatARollbackThatNamesNothingIsTakenToMean(t *testing.T) {
 	l := New(t, 3, nil)
 	want := func(by, rollout string) {
 		t.Helper()
-		if got := l.Svc().MeantByRollback(by, "", l.Time).GetId(); got != rollout {
+		order := rollback()
+		if order.By = by; l.Svc().Rollout(rollout).Withdrawal != nil || l.Svc().Rollout(rollout).Ending.Cause == api.Cause_CAUSE_VERDICT {
+			lookupRefuses(l, order, "rollout "+rollout+" has been rolled back already")
+		} else if got := aimed(l, order).GetRollback().Rollout; got != rollout {
 			t.Fatalf("%s is taken to mean %q, and not %s", by, got, rollout)
 		}
 	}
@@ -146,6 +149,8 @@ func TestASecondApprovalDoesNotOpenTheNextGate(t *testing.T) {
 	shipped(l, "v2")
 	l.Must(approval(&api.ApproveRequest{}))
 	l.Must(succeed(entered(l, 1, l.Svc().Stable().Sequence), 3))
+	lookupRefuses(l, approval(&api.ApproveRequest{}), "--stage s2")
+	l.Time += time.Hour
 	rejected(l, approval(&api.ApproveRequest{Build: BuildID("v2")}), "--stage s2")
 	l.Must(approval(&api.ApproveRequest{Stage: "s2"}))
 }
@@ -156,8 +161,9 @@ func TestASecondRollbackToAReleaseOrOfASecretSparesTheFix(t *testing.T) {
 		give(l, "bad")
 		l.Must(rollbackBy(request))
 		give(l, "fix")
-		rejected(l, rollbackBy(request), "has just been rolled back")
+		lookupRefuses(l, rollbackBy(request), "has just been rolled back")
 		l.Time += 2 * time.Minute
-		l.Must(rollbackBy(request))
+		l.Must(&api.Command{}) // The log's clock follows.
+		l.Must(aimed(l, rollbackBy(request)))
 	}
 }

@@ -110,7 +110,9 @@ func TestARollbackGetsThroughWhileThievesTakeAllThatTheyCan(t *testing.T) {
 	}
 	orders := client.New(operator)
 	orders.Patience = patience
-	must(orders.Rollback(t.Context(), &api.RollbackRequest{Key: client.NewKey(), Service: service}))(t)
+	order := &api.RollbackRequest{Key: client.NewKey(), Service: service}
+	order.Rollout = must(orders.FindTarget(t.Context(), &api.FindTargetRequest{Order: &api.FindTargetRequest_Rollback{Rollback: order}}))(t).Target.Rollout
+	must(orders.Rollback(t.Context(), order))(t)
 	for name, times := range before {
 		f.eventually(name+" to go back", func() bool { return f.timesStarted(name, "v1") > times })
 	}

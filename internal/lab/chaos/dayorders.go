@@ -140,7 +140,11 @@ func (d *realDay) noteSecret(o told.Order) {
 var errRefused = errors.New("the command refuses")
 
 func (d *realDay) call(ctx context.Context, o told.Order) (_ *api.Rollout, err error) {
-	switch c := d.operators[o.By]; r := o.Request.(type) {
+	c := d.operators[o.By]
+	if err := c.Aim(ctx, day.ToAim(o.Request)); err != nil {
+		return nil, err
+	}
+	switch r := o.Request.(type) {
 	case *api.StartRolloutRequest:
 		return c.StartRollout(ctx, r)
 	case *api.RollbackRequest:

@@ -178,10 +178,7 @@ func (o *operator) rollBack(ctx context.Context) error {
 }
 
 func (o *operator) thaw(ctx context.Context) error {
-	return testbed.Retry(ctx, recoveryTimeout, "a thaw of "+o.Name, func() error {
-		_, err := o.bed.API.Thaw(ctx, &api.ServiceOrder{ReplaceHotfix: true, ShipAgain: true, Service: o.Name, Reason: "chaos"})
-		return err
-	})
+	return testbed.Retry(ctx, recoveryTimeout, "a thaw of "+o.Name, func() error { return o.Thaw(ctx, "chaos") })
 }
 
 // steer aborts or promotes the running rollout, or pauses it for a while.

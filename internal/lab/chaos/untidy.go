@@ -134,8 +134,13 @@ func (u *untidyOperator) unbar(ctx, _ context.Context) error {
 }
 
 func (u *untidyOperator) liftBar(ctx context.Context, build string) {
+	order := &api.LiftBarRequest{Service: u.Name, Build: build, Reason: "chaos"}
 	_ = testbed.PlainOrder(ctx, func(key string) error {
-		_, err := u.bed.API.LiftBar(ctx, &api.LiftBarRequest{Key: key, Service: u.Name, Build: build, Reason: "chaos"})
+		order.Key = key
+		err := u.bed.API.Aim(ctx, order)
+		if err == nil {
+			_, err = u.bed.API.LiftBar(ctx, order)
+		}
 		return err
 	})
 }

@@ -72,7 +72,7 @@ func (r *record) onlyOrdersAreCarriedOut() {
 		},
 		func(o *rollout, c *call) bool {
 			request := c.request.(*api.RollbackRequest)
-			return request.Service == o.Service && (request.Rollout == "" || request.Rollout == o.Id ||
+			return request.Service == o.Service && (request.Rollout == "" || request.To != "" || request.Rollout == o.Id ||
 				slices.ContainsFunc(r.rollouts, func(repeat *rollout) bool {
 					return repeat.Id == request.Rollout && repeat.endedWith(o) && repeat.hasTheReleaseOf(o)
 				}))

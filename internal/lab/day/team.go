@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/lab/told"
 )
 
@@ -101,9 +102,17 @@ func (t *Team) Orders(step Step, sight Sight) (orders []told.Order) {
 		}
 		m := request.ProtoReflect()
 		m.Set(m.Descriptor().Fields().ByName("key"), protoreflect.ValueOfString(t.lastKeys[kind]))
-		orders = append(orders, told.Order{By: by, Request: request})
+		orders = append(orders, told.Order{By: by, Request: request, LooksUp: fleet.MissingTarget(ToAim(request)) != ""})
 	}
 	return orders
+}
+
+// ToAim returns the message that the command line would give a target, if the request has one.
+func ToAim(request told.Request) proto.Message {
+	if thaw, ok := request.(told.Thaw); ok {
+		return thaw.ServiceOrder
+	}
+	return request
 }
 
 func clone(request told.Request) told.Request {

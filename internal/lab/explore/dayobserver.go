@@ -82,10 +82,10 @@ func (d *dayRun) view() told.View {
 	view.Rollouts = svc.Rollouts
 	view.Service = &api.GetServiceResponse{
 		Service: svc.Spec, ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause, AwaitsKeep: svc.Loss != nil,
-		FileVersion: svc.FileVersion, PendingSettings: svc.PendingSettings(), EarlierReleases: svc.EarlierReleases(),
+		FileVersion: svc.FileVersion, PendingSettings: svc.PendingSettings(), EarlierReleases: svc.EarlierReleases(), Freeze: svc.FreezeID(),
 	}
 	for _, bar := range svc.Bars {
-		view.Service.Barred = append(view.Service.Barred, &api.BarredBuild{Build: bar.Build})
+		view.Service.Barred = append(view.Service.Barred, &api.BarredBuild{Build: bar.Build, Bar: svc.BarID(bar.Build)})
 	}
 	for _, c := range svc.Commits {
 		if c.HoldOrder != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/lab/day"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/told"
@@ -28,6 +29,9 @@ func (d *dayRun) order(step day.Step) {
 	}
 	for i, o := range d.team.Orders(step, sight) {
 		o.GivenAt = d.model.Now()
+		if step.Manner == day.Late && !d.aim(d.command(o)) { // It is the order that is late, and not the lookup.
+			continue
+		}
 		for _, delay := range step.Delays(i) {
 			d.busyFor(delay)
 			d.after(delay, func() { d.send(o) })
@@ -68,6 +72,9 @@ const orderField = protowire.MaxValidNumber
 
 func (d *dayRun) send(o told.Order) {
 	cmd := d.command(o)
+	if !d.aim(cmd) {
+		return
+	}
 	if thaw := cmd.GetThaw(); thaw != nil && !thaw.ShipAgain {
 		if _, answered := d.Log.Truth.Answered(cmd); !answered && d.service().CheckMended() != nil {
 			return // The controller refuses it before the log does.
@@ -76,6 +83,15 @@ func (d *dayRun) send(o told.Order) {
 	cmd.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, orderField, protowire.VarintType), uint64(len(d.given))))
 	d.given = append(d.given, o)
 	d.operators[o.By].Order(cmd, func(state.Result) {})
+}
+
+// aim looks an order's target up, as the command line does, and reports whether the order can be sent. The request keeps that target.
+func (r *run) aim(cmd *api.Command) bool {
+	nowMs := r.Log.Truth.Now().GetFleetMs()
+	if t := r.Log.Leader(); t != nil {
+		nowMs = t.FleetMs()
+	}
+	return r.Log.Truth.Aim(cmd, fleet.Millis(nowMs)) == nil
 }
 
 // orderOf returns the order that a command stands for, if an operator gave it.

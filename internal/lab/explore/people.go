@@ -103,7 +103,10 @@ func (p *people) send(cmd *api.Command) {
 // order sends an operator's order, and repeats it a little later as a client that got no answer does.
 func (p *people) order(cmd *api.Command) {
 	p.orders++
-	cmd.By, cmd.Key = "operator", fmt.Sprint("key-", p.orders)
+	cmd.By, cmd.Key, cmd.Service = "operator", fmt.Sprint("key-", p.orders), serviceName
+	if !p.aim(cmd) {
+		return
+	}
 	p.send(cmd)
 	p.after(p.between(0, 5*time.Second), func() { p.send(cmd) })
 }

@@ -40,8 +40,7 @@ func TestHostsOnASlowLinkRecoverAndObeyARollback(t *testing.T) {
 	r.crash(hosts[0])
 	r.awaitStarts(hosts[0], "v1", "v2", "v2")
 
-	_, err := r.admin.Rollback(t.Context(), &api.RollbackRequest{Service: service})
-	r.check(err)
+	r.rollBack()
 	r.awaitStarts(hosts[0], "v1", "v2", "v2", "v1")
 	r.awaitStarts(hosts[1], "v1", "v2", "v1")
 }
@@ -62,8 +61,7 @@ func TestAHostWhoseRelaysAreFrozenHearsOfAWithdrawalFromAnotherRegion(t *testing
 	r.ship("bad")
 
 	r.powerOff(host)
-	_, err := r.admin.Rollback(t.Context(), &api.RollbackRequest{Service: service})
-	r.check(err)
+	r.rollBack()
 	r.check(r.Signal(home.Name, syscall.SIGSTOP))
 	for _, sibling := range siblings {
 		r.check(sibling.Signal(syscall.SIGSTOP))
@@ -71,4 +69,12 @@ func TestAHostWhoseRelaysAreFrozenHearsOfAWithdrawalFromAnotherRegion(t *testing
 	r.check(r.Restart(host))
 	r.awaitStarts(host, "good", "bad", "good")
 	r.wantPermitsOnly(host)
+}
+
+// rollBack undoes the rollout in force.
+func (r *rig) rollBack() {
+	order := &api.RollbackRequest{Service: service}
+	r.check(r.admin.Aim(r.t.Context(), order))
+	_, err := r.admin.Rollback(r.t.Context(), order)
+	r.check(err)
 }

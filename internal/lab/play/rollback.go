@@ -101,7 +101,7 @@ func (s *rollback) inForce(ctx context.Context) (rollout string) {
 
 func (s *rollback) thaw(ctx context.Context) (err error) {
 	if !s.thawed && !s.refused {
-		_, err = s.API.Thaw(ctx, &api.ServiceOrder{ReplaceHotfix: true, ShipAgain: true, Service: s.service.Name, Reason: "the rollback step is over"})
+		err = s.service.Thaw(ctx, "the rollback step is over")
 		s.thawed = err == nil
 	}
 	return err

@@ -313,13 +313,28 @@ func (b *Bed) busiestService() string {
 	return slices.MaxFunc(b.Scenario.Services, func(x, y scenario.Service) int { return builds[x.Name] - builds[y.Name] }).Name
 }
 
-// RollBack orders a rollback of a rollout, or of the latest if that is "", and returns what Order does.
+// RollBack orders a rollback of a rollout, or of the one that a lookup finds if that is "", and returns what Order does.
 func (s *Service) RollBack(ctx context.Context, rollout, reason string) (undone string, refused bool, err error) {
+	order := &api.RollbackRequest{Service: s.Name, Rollout: rollout, Reason: reason}
 	return Order(ctx, func(key string) (*api.Rollout, error) {
-		r, err := s.bed.API.Rollback(ctx, &api.RollbackRequest{Key: key, Service: s.Name, Rollout: rollout, Reason: reason})
+		order.Key = key
+		if err := s.bed.API.Aim(ctx, order); err != nil {
+			return nil, err
+		}
+		r, err := s.bed.API.Rollback(ctx, order)
 		if err == nil {
 			s.Observe(r)
 		}
 		return r, err
 	})
+}
+
+// Thaw makes one attempt to end the service's present freeze, whatever that is for.
+func (s *Service) Thaw(ctx context.Context, reason string) error {
+	order := &api.ServiceOrder{ReplaceHotfix: true, ShipAgain: true, Service: s.Name, Reason: reason}
+	err := s.bed.API.Aim(ctx, order)
+	if err == nil {
+		_, err = s.bed.API.Thaw(ctx, order)
+	}
+	return err
 }

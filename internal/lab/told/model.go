@@ -26,6 +26,8 @@ type Order struct {
 	Request Request
 	// GivenAt is when the operator last looked at the fleet. The order may arrive much later.
 	GivenAt Moment
+	// LooksUp says that the operator named no target. The request has the one that was looked up.
+	LooksUp bool
 }
 
 // An Answer is what the fleet says to an order. An order without a refusal is confirmed.
@@ -93,6 +95,8 @@ type Model struct {
 	stages    []*api.GoodReleases
 	candidate *api.Release
 	outline   string
+	freeze    string
+	bars      map[string]string // by build: the bar's id
 
 	receipts  []receipt
 	files     files
@@ -196,6 +200,7 @@ func (m *Model) follow(e event) {
 	m.followApprovals(e)
 	m.followCommits(e)
 	m.checkTarget(e)
+	m.checkFreezeAndBar(e)
 	if m.awaitsKeep {
 		return // Hosts are given none of this.
 	}

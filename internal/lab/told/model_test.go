@@ -35,7 +35,7 @@ func newStory() *story {
 }
 
 func (s *story) confirms(by string, request Request, rollout string) *story {
-	s.Answered(Order{by, request, s.Now()}, Answer{Rollout: rollout}, s.View)
+	s.Answered(Order{By: by, Request: request, GivenAt: s.Now(), LooksUp: true}, Answer{Rollout: rollout}, s.View)
 	return s
 }
 
@@ -106,10 +106,10 @@ func TestTheModelSeesEachKindOfWrong(t *testing.T) {
 		"key-confirms-another-order": func(s *story) { s.confirms("first", &api.RollbackRequest{Key: "v1"}, "") },
 		"repeat-gets-another-answer": func(s *story) { s.rollsBack("r2").confirms("first", &api.RollbackRequest{Key: "undo r2"}, "r1") },
 		"refusal-or-repeat-acts": func(s *story) {
-			s.withdraws("r2").Answered(Order{"first", &api.RollbackRequest{Key: "undo"}, s.Now()}, Answer{Refusal: "no"}, s.View)
+			s.withdraws("r2").Answered(Order{By: "first", Request: &api.RollbackRequest{Key: "undo"}, GivenAt: s.Now()}, Answer{Refusal: "no"}, s.View)
 		},
 		"two-orders-do-more": func(s *story) {
-			second := Order{"second", &api.RollbackRequest{Key: "undo"}, s.ships("abc").Now()}
+			second := Order{By: "second", Request: &api.RollbackRequest{Key: "undo"}, GivenAt: s.ships("abc").Now(), LooksUp: true}
 			s.rollsBack("r3").withdraws("r2")
 			s.Answered(second, Answer{Rollout: "r2"}, s.View)
 		},

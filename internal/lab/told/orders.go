@@ -19,12 +19,12 @@ type receipt struct {
 	at Moment
 }
 
-// sameOrder reports whether two requests ask for the same thing. They may differ in their keys, and in the fields that only say when
-// to refuse them.
-func sameOrder(a, b Request) bool {
+// sameOrder reports whether two requests ask for the same thing. They may differ in their keys, in the fields that only say when
+// to refuse them, and in any others that are named.
+func sameOrder(a, b Request, alsoIn ...protoreflect.Name) bool {
 	content := func(request Request) proto.Message {
 		m := proto.Clone(request).ProtoReflect()
-		for _, name := range []protoreflect.Name{"key", "begun_fleet_ms", "keep_others_changes"} {
+		for _, name := range append(alsoIn, "key", "begun_fleet_ms", "keep_others_changes") {
 			if field := m.Descriptor().Fields().ByName(name); field != nil {
 				m.Clear(field)
 			}
@@ -75,16 +75,35 @@ func (m *Model) checkTarget(e event) {
 	}
 	for _, other := range m.receipts {
 		unknownToIt := e.GivenAt < other.at && other.at < m.now
-		if unknownToIt && other.Refusal == "" && other.Rollout != e.Rollout && sameOrder(other.Request, e.Request) && !namesItsTarget(e.Request) {
+		alike := leavesTheChoice(other.Order) && leavesTheChoice(e.Order) && sameOrder(other.Request, e.Request, "rollout", "secret_version")
+		if unknownToIt && other.Refusal == "" && other.Rollout != e.Rollout && alike {
 			m.violate("two-orders-do-more", "%s and %s gave {%v} on one state, and hit rollouts %s and %s", other.By, e.By, e.Request, other.Rollout, e.Rollout)
 		}
 	}
 }
 
-func namesItsTarget(request Request) bool {
-	rollback, _ := request.(*api.RollbackRequest)
-	approval, _ := request.(*api.ApproveRequest)
-	return rollback.GetRollout()+rollback.GetTo()+approval.GetRollout()+approval.GetBuild()+approval.GetCommit() != ""
+// leavesTheChoice reports whether an operator has named neither what to act on nor where to go.
+func leavesTheChoice(o Order) bool {
+	rollback, _ := o.Request.(*api.RollbackRequest)
+	return o.LooksUp && rollback.GetTo() == ""
+}
+
+// checkFreezeAndBar requires that an order ends no freeze and lifts no bar but the one that it names.
+func (m *Model) checkFreezeAndBar(e event) {
+	switch request := e.Request.(type) {
+	case Thaw:
+		if m.freeze != "" && request.Freeze != m.freeze {
+			m.violate("wrong-target", "the thaw of freeze %s has ended freeze %s", request.Freeze, m.freeze)
+		}
+	case *api.LiftBarRequest:
+		if bar := m.bars[request.Build]; bar != "" && request.Bar != bar {
+			m.violate("wrong-target", "the order to lift bar %s has lifted bar %s", request.Bar, bar)
+		}
+	}
+	m.freeze, m.bars = e.Service.GetFreeze(), map[string]string{}
+	for _, barred := range e.Service.GetBarred() {
+		m.bars[barred.Build] = barred.Bar
+	}
 }
 
 // followFreeze requires that nothing sets out from a freeze or a rollback until a thaw, unless its order says so.

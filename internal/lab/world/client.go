@@ -57,7 +57,7 @@ func (t *Term) onceBegun(do func()) {
 }
 
 // Order has the leader carry out a command. One with a key is an operator's, and is refused if there is no leader or the
-// leader will not propose it. Any other is repeated until it has been committed.
+// leader will not propose it. Any other is repeated until it has been committed. An order that lacks its target gets it at the first try.
 func (p *Process) Order(cmd *api.Command, then func(state.Result)) {
 	cmd.By = p.Name
 	var refused func()
@@ -65,6 +65,10 @@ func (p *Process) Order(cmd *api.Command, then func(state.Result)) {
 		refused = func() { then(state.Result{Err: errNoMajority}) }
 	}
 	p.call(func(t *Term, reply func(func())) {
+		if err := t.state.Aim(cmd, fleet.Millis(t.FleetMs())); err != nil {
+			reply(func() { then(state.Result{Err: err}) })
+			return
+		}
 		t.Order(cmd, func(out leaderdriver.Outcome) {
 			if out.Err == nil {
 				reply(func() { then(out.Result) })

@@ -42,11 +42,15 @@ type app struct {
 	identityDir, contextName string
 	json                     bool
 
+	// running is the command, once its line has been read.
+	running *cobra.Command
 	// givesOrder means that the command changes the fleet, so that exit code 1 would deny what it has done.
 	givesOrder bool
 	// key is that of the command's order, and keyGiven means that the operator chose it, perhaps not for the first time.
 	key      string
 	keyGiven bool
+	// repeatCommand gives the order again with its target, if it is of a kind that has one. It lacks the key.
+	repeatCommand string
 	// preparations counts the orders so far that change nothing for hosts, so that the command as a whole can still be refused.
 	preparations int64
 
@@ -79,6 +83,9 @@ func Main() int {
 	if exit.code == ExitUnknown && a.key != "" && !strings.Contains(fmt.Sprint(exit.err), "--key "+a.key) {
 		exit.err = errors.Join(exit.err, fmt.Errorf("a repeat with --key %s gives the answer, and will not run twice", a.key))
 	}
+	if exit.code == ExitUnknown && a.repeatCommand != "" {
+		exit.err = errors.Join(exit.err, fmt.Errorf("with its target, the whole command is:\n  %s --key %s", a.repeatCommand, shellWord(a.key)))
+	}
 	if exit.err != nil {
 		fmt.Fprintln(a.stderr, "fleetwave:", printable(client.Message(exit.err)))
 		if a.json {
@@ -107,7 +114,10 @@ func Commands() *cobra.Command { return new(app).root() }
 func (a *app) commandFor(line []string) *cobra.Command {
 	root := withStrictBuiltins(a.root())
 	root.SetArgs(line)
-	root.PersistentPreRunE = func(c *cobra.Command, args []string) error { return checkCommandLine(c, line, args) }
+	root.PersistentPreRunE = func(c *cobra.Command, args []string) error {
+		a.running = c
+		return checkCommandLine(c, line, args)
+	}
 	return root
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
-	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
 func (a *app) historyCommand() *cobra.Command {
@@ -159,6 +158,9 @@ func (a *app) rollbackCommand() *cobra.Command {
 	c := a.order("rollback SERVICE", "End the running rollout, or else undo the last success, and bar its build",
 		func(ctx context.Context, key string, args []string) error {
 			request.Key, request.Service = key, args[0]
+			if err := a.aim(ctx, &request); err != nil {
+				return err
+			}
 			r, err := a.client.Rollback(ctx, &request)
 			if err != nil {
 				return orderError(err, key)
@@ -177,13 +179,14 @@ func (a *app) rollbackCommand() *cobra.Command {
 			})
 		})
 	reasonFlag(c, &request.Reason)
-	c.Flags().StringVar(&request.Rollout, "rollout", "", "refuse unless this is the `rollout` that would be undone")
+	c.Flags().StringVar(&request.Rollout, "rollout", "", "the `rollout` to undo; with --to, the newest that may be undone (default: look it up)")
 	c.Flags().BoolVar(&request.StopFirst, "stop-first", false,
 		"have hosts stop the bad program before they start the previous one; after a rollback, order only that")
 	c.Flags().StringVar(&request.Stage, "stage", "", "undo what this `stage` is rolling out or runs, in every stage that has it")
 	c.Flags().StringVar(&request.To, "to", "", "undo every release after the one with this rollout, build or commit `id`; history lists those that are kept")
 	c.Flags().StringVar(&request.Secret, "secret", "", "only return the secret of this `name` to its previous version; nothing else does that")
-	c.MarkFlagsMutuallyExclusive("to", "secret", "rollout")
+	c.Flags().Uint32Var(&request.SecretVersion, "version", 0, "with --secret, the `version` to take away (default: look it up)")
+	c.MarkFlagsMutuallyExclusive("secret", "rollout")
 	c.MarkFlagsMutuallyExclusive("to", "secret", "stage")
 	return a.onService(c)
 }
@@ -280,6 +283,9 @@ func (a *app) unbarCommand() *cobra.Command {
 	c := a.order("unbar SERVICE BUILD", "Record that a barred build was not at fault, so that it can ship again",
 		func(ctx context.Context, key string, args []string) error {
 			request.Key, request.Service, request.Build = key, args[0], args[1]
+			if err := a.aim(ctx, &request); err != nil {
+				return err
+			}
 			done, err := a.client.LiftBar(ctx, &request)
 			if err != nil {
 				return orderError(err, key)
@@ -290,6 +296,7 @@ func (a *app) unbarCommand() *cobra.Command {
 			})
 		})
 	reasonFlag(c, &request.Reason)
+	c.Flags().StringVar(&request.Bar, "bar", "", "the `id` of the bar to lift (default: look it up)")
 	return a.onService(required(c, "reason"))
 }
 
@@ -306,21 +313,23 @@ func (a *app) printHowToRetry(now *api.GetServiceResponse) {
 
 func (a *app) steerCommands() []*cobra.Command {
 	steer := func(action api.SteerRequest_Action, short, outcome string) *cobra.Command {
-		var reason string
+		request := api.SteerRequest{Action: action}
 		var all bool
 		verb := strings.ToLower(strings.TrimPrefix(action.String(), "ACTION_"))
 		c := a.order(verb+" SERVICE|ROLLOUT", short, func(ctx context.Context, key string, args []string) error {
-			r, err := a.findRollout(ctx, args[0])
-			request := &api.SteerRequest{Key: key, Rollout: r.GetId(), Action: action, Reason: reason, ByService: args[0] == r.GetService()}
-			if client.NotDurable(err) && action == api.SteerRequest_ACTION_ABORT {
-				request.ServiceOrRollout = args[0]
-			} else if err != nil {
-				return refusedError(err)
+			request.Key, request.ServiceOrRollout = key, args[0]
+			if err := a.aim(ctx, &request); err != nil {
+				return err
 			}
 			if all {
-				request.PausedBy = r.PausedBy
+				paused, err := a.findRollout(ctx, cmp.Or(request.Rollout, args[0]))
+				if err != nil {
+					return refusedError(err)
+				}
+				request.PausedBy = paused.PausedBy
 			}
-			if r, err = a.client.Steer(ctx, request); err != nil {
+			r, err := a.client.Steer(ctx, &request)
+			if err != nil {
 				return orderError(err, key)
 			}
 			return a.show(r, func() {
@@ -330,9 +339,13 @@ func (a *app) steerCommands() []*cobra.Command {
 				}
 			})
 		})
-		reasonFlag(c, &reason)
-		if action == api.SteerRequest_ACTION_RESUME {
+		reasonFlag(c, &request.Reason)
+		switch action {
+		case api.SteerRequest_ACTION_RESUME:
 			c.Flags().BoolVar(&all, "all", false, "resume although several operators have paused the rollout")
+			c.Flags().StringVar(&request.Pause, "pause", "", "the `id` of the pause to end (default: look it up)")
+		case api.SteerRequest_ACTION_PROMOTE:
+			c.Flags().Uint32Var(&request.Wave, "wave", 0, "the `number` of the wave whose bake is to end (default: look it up)")
 		}
 		return a.onService(c)
 	}

@@ -64,6 +64,9 @@ func (a *app) thawCommand() *cobra.Command {
 	var order api.ServiceOrder
 	c := a.order("thaw SERVICE", "Let a service's commits roll out again", func(ctx context.Context, key string, args []string) error {
 		order.Key, order.Service = key, args[0]
+		if err := a.aim(ctx, &order); err != nil {
+			return err
+		}
 		again := a.fetchService(ctx, order.Service).GetRolledBackCommits()
 		done, err := a.client.Thaw(ctx, &order)
 		if err != nil {
@@ -79,6 +82,7 @@ func (a *app) thawCommand() *cobra.Command {
 	reasonFlag(c, &order.Reason)
 	c.Flags().BoolVar(&order.ReplaceHotfix, "replace-hotfix", false, "go ahead, although the next commit replaces a build that was shipped by hand")
 	c.Flags().BoolVar(&order.ShipAgain, "ship-again", false, "go ahead, although nothing has been merged, held or reverted since a rollback")
+	c.Flags().StringVar(&order.Freeze, "freeze", "", "the `id` of the freeze to end (default: look it up)")
 	c.Flags().BoolVar(&order.All, "all", false, "go ahead, although several operators have frozen it")
 	return a.onService(c)
 }

@@ -15,6 +15,9 @@ func (a *app) approveCommand() *cobra.Command {
 	c := a.order("approve SERVICE", "Approve the oldest release that is waiting at a stage's gate",
 		func(ctx context.Context, key string, args []string) error {
 			request.Key, request.Service = key, args[0]
+			if err := a.aim(ctx, &request); err != nil {
+				return err
+			}
 			before := a.fetchService(ctx, request.Service) // Afterwards the release may have left the gate.
 			r, err := a.client.Approve(ctx, &request)
 			if err != nil {

@@ -117,14 +117,6 @@ func Refused(err error) bool {
 	return ok && e.Meta().Get(wire.FateHeader) == wire.FateRefused
 }
 
-type notDurable struct{ error }
-
-// NotDurable reports whether a read has failed only because the leader may not show its answer yet.
-func NotDurable(err error) bool {
-	_, is := errors.AsType[notDurable](err)
-	return is
-}
-
 // Message is an error's text, without the code that Connect puts in front.
 func Message(err error) string {
 	if e, ok := errors.AsType[*connect.Error](err); ok && e.Message() != "" {
@@ -264,9 +256,6 @@ func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyReq
 	switch {
 	case f.answered, f.code == connect.CodeUnimplemented, f.code == connect.CodeResourceExhausted:
 		f.err = errors.New(Message(err))
-		if e, ok := errors.AsType[*connect.Error](err); ok && e.Meta().Get(wire.NotDurableHeader) != "" {
-			f.err = notDurable{f.err}
-		}
 	case f.code == connect.CodeInternal && !encodes(request):
 		f.code, f.refused, f.err = connect.CodeInvalidArgument, true, errors.New("some of the text is not UTF-8, so nothing was sent")
 	case ctx.Err() != nil:

@@ -56,9 +56,6 @@ const RecordedHeader = "Fleetwave-Recorded"
 // OutOfDateHeader marks the refusal of a certificate that has lapsed by the server's clock, which may be the wrong one.
 const OutOfDateHeader = "Fleetwave-Out-Of-Date"
 
-// NotDurableHeader marks the error of a leader that has the answer to a read, but may not show it yet.
-const NotDurableHeader = "Fleetwave-Not-Durable"
-
 // Refusal returns an error that tells the client that its order will never be carried out.
 func Refusal(code connect.Code, err error) *connect.Error {
 	refusal := connect.NewError(code, err)

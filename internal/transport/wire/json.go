@@ -37,7 +37,7 @@ func (strictJSON) Unmarshal(text []byte, message any) error {
 		return cmp.Or(refuseIn(text, isNull), fillBake(text, request.GetService().GetPolicy()))
 	case *api.SetAccessRequest:
 		return refuseIn(text, widensGrant)
-	case *api.RollbackRequest, *api.ApproveRequest, *api.CreateTokenRequest, *api.SetLimitsRequest: // These do more for each field that is left out.
+	case *api.RollbackRequest, *api.ApproveRequest, *api.FindTargetRequest, *api.CreateTokenRequest, *api.SetLimitsRequest: // These do more for each field that is left out.
 		return refuseIn(text, isEmpty)
 	}
 	return nil

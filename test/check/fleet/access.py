@@ -71,7 +71,7 @@ def roles(f):
         for call in calls + grave:
             if RANKS.index(role) < RANKS.index(call.role) and (call.role != "view" or name in outsiders):  # Nodes need some of the reads.
                 for c in f.controllers:
-                    fate, answer = f.call(c, call.method, keyed(call), 10, tls)
+                    fate, answer = f.call(c, call.method, keyed(call) | ({"freeze": "none"} if call.method == "Thaw" else {}), 10, tls)
                     f.fact(promise, fate != "ok", f"{c} let {name or 'a stranger'} call {call.method}: {str(answer)[:200]}")
                     tries += 1
     f.fact("D69", audit(f) == before, f"refused calls have left records: {[r for r in audit(f) if r not in before][:3]}")
@@ -90,6 +90,7 @@ def roles(f):
     for call in calls:
         name, body, before = {"view": "viewer", "deploy": "deployer", "admin": "admin"}[call.role], keyed(call), audit(f)
         answers = []
+        f.need("D69", until(lambda: f.aim(f.the_leader(), call.method, body)[0] == "ok", 30, 1), f"the target of {call.method} cannot be found")
         done = until(lambda: answers.append(f.call(f.the_leader(), call.method, body, 10, f.credentials(name))) or answers[-1][0] == "ok", 30, 1)
         f.need("D69", done, f"{name} may not call {call.method}: {answers[-1]}")
         if call.method == "LiftBar":

@@ -110,10 +110,11 @@ def fill_log(f):
     def fill(n):
         conn = f.connection(f.the_leader(), 8)
         for i in range(ENTRIES // 8):
-            while f.post(conn, ["Freeze", "Thaw"][i % 2], {"key": f"filler-{tag}{n}-{i}", "service": "filler", "reason": "filler"})[0] == "unknown":
+            while f.post(conn, "Freeze", {"key": f"filler-{tag}{n}-{i}", "service": "filler", "reason": "filler"})[0] == "unknown":
                 conn = f.connection(f.the_leader(), 8)
     for thread in [background(fill, n) for n in range(8)]:
         thread.join()
+    f.order("Thaw", service="filler")
     assert until(lambda: all(snapshots(c) - old for c, old in before.items()), 60), "no snapshot was made"
 
 

@@ -26,7 +26,7 @@ const orders = {
     explain: r => [['No further wave opens for build ', build(r.release.build), '. The rollout\'s deadline still runs.']],
   },
   resume: {
-    label: 'Resume', method: 'Steer', request: r => ({...steer('ACTION_RESUME')(r), pausedBy: r.pausedBy}),
+    label: 'Resume', method: 'Steer', request: r => ({...steer('ACTION_RESUME')(r), pausedBy: r.pausedBy, pause: r.pause || undefined}),
     explain: r => [['The rollout of build ', build(r.release.build), ' goes on to its next wave.']],
   },
   promote: {
@@ -68,7 +68,7 @@ const orders = {
     explain: () => ['No rollout starts until someone thaws the service. Commits are still built.'],
   },
   thaw: {
-    label: 'Thaw', method: 'Thaw', request: ({service, frozenBecause}) => ({service, frozenBecause}),
+    label: 'Thaw', method: 'Thaw', request: ({service, frozenBecause, freeze}) => ({service, frozenBecause, freeze: freeze || undefined}),
     explain: () => ['Rollouts may start again, and commits that have been waiting will ship.',
       'If a commit was rolled back, merge its fix or its revert first. Otherwise the thaw is refused.'],
   },
@@ -81,7 +81,7 @@ const orders = {
     explain: ({host}) => [`Rollouts that start from now on count ${host} again.`],
   },
   unbar: {
-    label: 'Lift the bar', method: 'LiftBar', role: 'ROLE_ADMIN', request: ({service, build}) => ({service, build}),
+    label: 'Lift the bar', method: 'LiftBar', role: 'ROLE_ADMIN', request: ({service, build, bar}) => ({service, build, bar: bar || undefined}),
     explain: bar => [['Build ', build(bar.build), ' may be rolled out again. Say what was at fault, if the build was not.']],
   },
 };

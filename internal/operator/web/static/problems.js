@@ -21,7 +21,10 @@ function remedy({order, stage, services, hosts}, statuses) {
   const gate = atGate?.waiting.find(gate => gate.needsApproval && !gate.approvedBy);
   // A problem can arrive before the status that shows it. Its order would then name no state, and end any later pause or freeze.
   if ((order === 'resume' && !status.rollout?.pausedBy) || (order === 'thaw' && !status.frozenBecause)) return null;
-  return orderButton(order, {resume: status.rollout, thaw: {service, frozenBecause: status.frozenBecause}, approve: gate && {service, stage: atGate, gate}}[order]);
+  return orderButton(order, {
+    resume: status.rollout && {...status.rollout, pause: status.pause}, thaw: {service, frozenBecause: status.frozenBecause, freeze: status.freeze},
+    approve: gate && {service, stage: atGate, gate},
+  }[order]);
 }
 
 // problemList links to each problem's service, unless that is the one on the page.

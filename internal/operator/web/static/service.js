@@ -174,9 +174,9 @@ const canariesCard = (canaries, now) => canaries && card('Canaries',
     badge(run.opened ? canaryResults[run.result] : ['idle', 'Fetching'])])) : h('p.quiet', 'No build is being tried.'));
 
 const barsCard = (service, barred) => barred.length > 0 && h('div', {id: 'bars'}, card('Barred builds', null,
-  table(['Build', 'Why', ''], barred.toReversed().map(({build, reason}) => [
+  table(['Build', 'Why', ''], barred.toReversed().map(({build, reason, bar}) => [
     h('code', short(build)), h('span.clipped', sentence(reason)),
-    orderButton('unbar', {service, build})]))));
+    orderButton('unbar', {service, build, bar})]))));
 
 function historyCard(history, shown) {
   return history.length > 0 && card('Rollouts', null, table(['Accepted', 'Build', 'Took', 'Ending', ''],
