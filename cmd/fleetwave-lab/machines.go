@@ -94,6 +94,7 @@ func shareCommand() *cobra.Command {
 	c.Flags().IntVar(&f.config.Multihost.Machine, "index", 0, "this machine's place among the addresses, from 0")
 	c.MarkFlagRequired("index")
 	c.Flags().StringVar(&f.config.Fleetwave, "fleetwave", "", "the `BINARY` to test (default: the one beside this one)")
+	c.Flags().BoolVar(&f.config.SampleUse, "sample-use", false, sampleUseHelp)
 	door := c.Flags().Bool("door", false, "let this machine's own processes, such as the driver, reach the fleet")
 	c.RunE = func(c *cobra.Command, args []string) error {
 		peers, err := f.load(args[0])

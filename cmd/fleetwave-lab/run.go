@@ -32,6 +32,7 @@ func addBedFlags(c *cobra.Command) *bedFlags {
 	c.Flags().Float64Var(&f.WarmUpSpeed, "warm-up-speed", 4,
 		"how many times faster the links are until the first builds have landed")
 	c.Flags().BoolVar(&f.unshaped, "unshaped", false, "use plain loopback, even as root")
+	c.Flags().BoolVar(&f.SampleUse, "sample-use", false, sampleUseHelp)
 	c.MarkFlagRequired("out")
 	return f
 }

@@ -34,6 +34,7 @@ type Event struct {
 	Last        *Probe         `json:"last,omitempty"` // A host's answer when all is over.
 	Copies      *Copies        `json:"copies,omitempty"`
 	Exit        *Exit          `json:"exit,omitempty"`
+	Use         *Use           `json:"use,omitempty"`
 }
 
 // Begin is the first event.

@@ -147,3 +147,13 @@ func MeterCores() (busyPercent func() float64) {
 		return 100 * (1 - (idle-idleBefore)/(all-allBefore))
 	}
 }
+
+// Awaited is the total time in which some thread of the computer has waited for a resource, which is "cpu" or "io". It is zero
+// on a kernel that does not count that.
+func Awaited(resource string) time.Duration {
+	text, _ := os.ReadFile("/proc/pressure/" + resource)
+	_, rest, _ := strings.Cut(string(text), "total=")
+	var microseconds time.Duration
+	fmt.Sscan(rest, &microseconds)
+	return microseconds * time.Microsecond
+}

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -80,6 +81,11 @@ func Share(ctx context.Context, c testbed.Config, peers []netip.AddrPort, door b
 		}
 	}
 	c.Log.Info("the share is up", "nodes", len(bed.Nodes()), "resumed", a.Resumed, "record", c.Out)
+	sampling, stop := context.WithCancel(ctx)
+	var sampler sync.WaitGroup
+	defer sampler.Wait()
+	defer stop()
+	sampler.Go(func() { bed.RecordUse(sampling) })
 	return takeSamples(ctx, bed, sample{Session: session, Machine: a.Machine, Resumed: a.Resumed})
 }
 

@@ -79,6 +79,7 @@ func (r *run) play(ctx context.Context) {
 	background.Go(func() { r.RunClients(during) })
 	background.Go(func() { r.watchCap(during) })
 	background.Go(func() { r.takeFootprints(during) })
+	background.Go(func() { r.RecordUse(during) })
 
 	for _, t := range r.triggers {
 		background.Go(func() { t.run(during) })

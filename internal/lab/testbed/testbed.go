@@ -54,6 +54,8 @@ type Config struct {
 	// WholeChecks has programs check every byte of their payload at each start. Otherwise they check a sample, which
 	// does not disturb a timing, and every byte only at the end of the run.
 	WholeChecks bool
+	// SampleUse records what the nodes are doing every second, for `fleetwave-lab phases`.
+	SampleUse bool
 	// Multihost is nil if the whole fleet is on this machine.
 	Multihost *Multihost
 	Log       *slog.Logger
