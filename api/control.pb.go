@@ -3189,7 +3189,7 @@ type GetCommitResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Commit  *Commit                `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	// waiting, building, failed, built, canary, staged, rolling_out, at_gate, held, live, dropped, reverted or ignored.
+	// As in CommitState.
 	Stage       string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	Explanation string `protobuf:"bytes,4,opt,name=explanation,proto3" json:"explanation,omitempty"`
 	Rollout     string `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
@@ -3220,7 +3220,11 @@ type GetCommitResponse struct {
 	// For a commit that is live or rolling out: the earlier commits of the branch that its release lacks.
 	Lacks []string `protobuf:"bytes,520,rep,name=lacks,proto3" json:"lacks,omitempty"`
 	// Hosts that still serve it, from a release that has been rolled back. They are among live_hosts.
-	Returning     *SomeHosts `protobuf:"bytes,6100,opt,name=returning,proto3" json:"returning,omitempty"`
+	Returning *SomeHosts `protobuf:"bytes,6100,opt,name=returning,proto3" json:"returning,omitempty"`
+	// Why the commit is in that stage. The explanation says the same in words.
+	Reason CommitState_Reason `protobuf:"varint,8700,opt,name=reason,proto3,enum=fleetwave.v1.CommitState_Reason" json:"reason,omitempty"`
+	// The hosts that run a build whose commits are not known, and which may have this one. They are not among live_hosts.
+	UnknownHosts  uint32 `protobuf:"varint,8701,opt,name=unknown_hosts,json=unknownHosts,proto3" json:"unknown_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3409,10 +3413,24 @@ func (x *GetCommitResponse) GetReturning() *SomeHosts {
 	return nil
 }
 
+func (x *GetCommitResponse) GetReason() CommitState_Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return CommitState_REASON_UNSPECIFIED
+}
+
+func (x *GetCommitResponse) GetUnknownHosts() uint32 {
+	if x != nil {
+		return x.UnknownHosts
+	}
+	return 0
+}
+
 type CommitInStage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// live, rolling_out, at_gate or not_reached.
+	// live, rolling_out, at_gate, not_reached or unknown.
 	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// At a gate: what the commit is waiting for.
 	WaitingFor    string `protobuf:"bytes,3,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
@@ -3699,8 +3717,10 @@ type ListCommitsRequest struct {
 	AfterSeq uint64                 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
 	Limit    uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Where there are more than the limit, give the newest instead of the oldest.
-	Newest        bool `protobuf:"varint,4,opt,name=newest,proto3" json:"newest,omitempty"`
-	WithTimes     bool `protobuf:"varint,680,opt,name=with_times,json=withTimes,proto3" json:"with_times,omitempty"`
+	Newest    bool `protobuf:"varint,4,opt,name=newest,proto3" json:"newest,omitempty"`
+	WithTimes bool `protobuf:"varint,680,opt,name=with_times,json=withTimes,proto3" json:"with_times,omitempty"`
+	// Give each commit its state.
+	WithStates    bool `protobuf:"varint,8700,opt,name=with_states,json=withStates,proto3" json:"with_states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3766,6 +3786,13 @@ func (x *ListCommitsRequest) GetNewest() bool {
 func (x *ListCommitsRequest) GetWithTimes() bool {
 	if x != nil {
 		return x.WithTimes
+	}
+	return false
+}
+
+func (x *ListCommitsRequest) GetWithStates() bool {
+	if x != nil {
+		return x.WithStates
 	}
 	return false
 }
@@ -5826,10 +5853,13 @@ type ServiceStatus struct {
 	// How many webhooks have been dropped for receivers that have yet to be told so.
 	DroppedWebhooks uint32 `protobuf:"varint,581,opt,name=dropped_webhooks,json=droppedWebhooks,proto3" json:"dropped_webhooks,omitempty"`
 	// The commits that are left out of trains or that trains wait for, other than suspects, oldest first. There are 10 at most.
-	Held          []*Commit `protobuf:"bytes,520,rep,name=held,proto3" json:"held,omitempty"`
-	HeldCommits   uint32    `protobuf:"varint,521,opt,name=held_commits,json=heldCommits,proto3" json:"held_commits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Held        []*Commit `protobuf:"bytes,520,rep,name=held,proto3" json:"held,omitempty"`
+	HeldCommits uint32    `protobuf:"varint,521,opt,name=held_commits,json=heldCommits,proto3" json:"held_commits,omitempty"`
+	// Set if the stable build leaves commits out: those, and the commit that was really built, as in Release.
+	StableWithout   []string `protobuf:"bytes,8700,rep,name=stable_without,json=stableWithout,proto3" json:"stable_without,omitempty"`
+	StableBuiltFrom string   `protobuf:"bytes,8701,opt,name=stable_built_from,json=stableBuiltFrom,proto3" json:"stable_built_from,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServiceStatus) Reset() {
@@ -6168,6 +6198,20 @@ func (x *ServiceStatus) GetHeldCommits() uint32 {
 		return x.HeldCommits
 	}
 	return 0
+}
+
+func (x *ServiceStatus) GetStableWithout() []string {
+	if x != nil {
+		return x.StableWithout
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetStableBuiltFrom() string {
+	if x != nil {
+		return x.StableBuiltFrom
+	}
+	return ""
 }
 
 // Whether a service is up, whichever releases its hosts run. It is about the hosts that count, in every stage.
@@ -6515,9 +6559,11 @@ type StageStatus struct {
 	// The earlier commits that the stable release leaves out.
 	StableWithout []string `protobuf:"bytes,681,rep,name=stable_without,json=stableWithout,proto3" json:"stable_without,omitempty"`
 	// The secrets of which the first stage has a newer version.
-	OlderSecrets  []string `protobuf:"bytes,8300,rep,name=older_secrets,json=olderSecrets,proto3" json:"older_secrets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OlderSecrets []string `protobuf:"bytes,8300,rep,name=older_secrets,json=olderSecrets,proto3" json:"older_secrets,omitempty"`
+	// If there are any, the commit that was really built, as in Release.
+	StableBuiltFrom string `protobuf:"bytes,8700,opt,name=stable_built_from,json=stableBuiltFrom,proto3" json:"stable_built_from,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StageStatus) Reset() {
@@ -6613,6 +6659,13 @@ func (x *StageStatus) GetOlderSecrets() []string {
 	return nil
 }
 
+func (x *StageStatus) GetStableBuiltFrom() string {
+	if x != nil {
+		return x.StableBuiltFrom
+	}
+	return ""
+}
+
 type GateStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Build  string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
@@ -6627,8 +6680,11 @@ type GateStatus struct {
 	ApprovedBy      string `protobuf:"bytes,8,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"`
 	// The keys of the settings in which it differs from what the stage runs. Its build may be the same.
 	ChangedSettings []string `protobuf:"bytes,9,rep,name=changed_settings,json=changedSettings,proto3" json:"changed_settings,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if the build leaves commits out, as in Release.
+	Without       []string `protobuf:"bytes,8700,rep,name=without,proto3" json:"without,omitempty"`
+	BuiltFrom     string   `protobuf:"bytes,8701,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GateStatus) Reset() {
@@ -6722,6 +6778,20 @@ func (x *GateStatus) GetChangedSettings() []string {
 		return x.ChangedSettings
 	}
 	return nil
+}
+
+func (x *GateStatus) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+func (x *GateStatus) GetBuiltFrom() string {
+	if x != nil {
+		return x.BuiltFrom
+	}
+	return ""
 }
 
 type CanaryStatus struct {
@@ -8562,7 +8632,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\vfleet.proto\"\x06\n" +
+	"\rcontrol.proto\x12\ffleetwave.v1\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\vfleet.proto\"\x06\n" +
 	"\x04Done\"\xc4\x02\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
@@ -8814,7 +8884,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xbd\x06\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\x9e\a\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
@@ -8844,7 +8914,9 @@ const file_control_proto_rawDesc = "" +
 	"unreturned\x18\xa8\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\n" +
 	"unreturned\x12\x15\n" +
 	"\x05lacks\x18\x88\x04 \x03(\tR\x05lacks\x126\n" +
-	"\treturning\x18\xd4/ \x01(\v2\x17.fleetwave.v1.SomeHostsR\treturning\"\x97\x01\n" +
+	"\treturning\x18\xd4/ \x01(\v2\x17.fleetwave.v1.SomeHostsR\treturning\x129\n" +
+	"\x06reason\x18\xfcC \x01(\x0e2 .fleetwave.v1.CommitState.ReasonR\x06reason\x12$\n" +
+	"\runknown_hosts\x18\xfdC \x01(\rR\funknownHosts\"\x97\x01\n" +
 	"\rCommitInStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +
@@ -8866,14 +8938,16 @@ const file_control_proto_rawDesc = "" +
 	"\x0eRebuildRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\tR\x06commit\"\x99\x01\n" +
+	"\x06commit\x18\x03 \x01(\tR\x06commit\"\xbb\x01\n" +
 	"\x12ListCommitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06newest\x18\x04 \x01(\bR\x06newest\x12\x1e\n" +
 	"\n" +
-	"with_times\x18\xa8\x05 \x01(\bR\twithTimes\"\x98\x01\n" +
+	"with_times\x18\xa8\x05 \x01(\bR\twithTimes\x12 \n" +
+	"\vwith_states\x18\xfcC \x01(\bR\n" +
+	"withStates\"\x98\x01\n" +
 	"\vCommitTimes\x12\x19\n" +
 	"\bqueue_ms\x18\x01 \x01(\x03R\aqueueMs\x12\x19\n" +
 	"\bbuild_ms\x18\x02 \x01(\x03R\abuildMs\x12\x1f\n" +
@@ -9066,7 +9140,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xbf\x0e\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x94\x0f\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -9119,7 +9193,9 @@ const file_control_proto_rawDesc = "" +
 	"awaitsKeep\x12*\n" +
 	"\x10dropped_webhooks\x18\xc5\x04 \x01(\rR\x0fdroppedWebhooks\x12)\n" +
 	"\x04held\x18\x88\x04 \x03(\v2\x14.fleetwave.v1.CommitR\x04held\x12\"\n" +
-	"\fheld_commits\x18\x89\x04 \x01(\rR\vheldCommits\"\xc9\x03\n" +
+	"\fheld_commits\x18\x89\x04 \x01(\rR\vheldCommits\x12&\n" +
+	"\x0estable_without\x18\xfcC \x03(\tR\rstableWithout\x12+\n" +
+	"\x11stable_built_from\x18\xfdC \x01(\tR\x0fstableBuiltFrom\"\xc9\x03\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -9145,7 +9221,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0efailed_to_stop\x18\xa4? \x01(\v2\x17.fleetwave.v1.SomeHostsR\ffailedToStop\"7\n" +
 	"\tSomeHosts\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xbb\x02\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xe8\x02\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12!\n" +
@@ -9156,7 +9232,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"stable_seq\x18\xa8\x05 \x01(\x04R\tstableSeq\x12&\n" +
 	"\x0estable_without\x18\xa9\x05 \x03(\tR\rstableWithout\x12$\n" +
-	"\rolder_secrets\x18\xec@ \x03(\tR\folderSecrets\"\xc0\x02\n" +
+	"\rolder_secrets\x18\xec@ \x03(\tR\folderSecrets\x12+\n" +
+	"\x11stable_built_from\x18\xfcC \x01(\tR\x0fstableBuiltFrom\"\xfb\x02\n" +
 	"\n" +
 	"GateStatus\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
@@ -9169,7 +9246,10 @@ const file_control_proto_rawDesc = "" +
 	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\x12\x1f\n" +
 	"\vapproved_by\x18\b \x01(\tR\n" +
 	"approvedBy\x12)\n" +
-	"\x10changed_settings\x18\t \x03(\tR\x0fchangedSettings\"\x90\x01\n" +
+	"\x10changed_settings\x18\t \x03(\tR\x0fchangedSettings\x12\x19\n" +
+	"\awithout\x18\xfcC \x03(\tR\awithout\x12\x1e\n" +
+	"\n" +
+	"built_from\x18\xfdC \x01(\tR\tbuiltFrom\"\x90\x01\n" +
 	"\fCanaryStatus\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x16\n" +
 	"\x06groups\x18\x02 \x01(\rR\x06groups\x12\x1f\n" +
@@ -9551,18 +9631,19 @@ var file_control_proto_goTypes = []any{
 	(*Policy)(nil),                      // 125: fleetwave.v1.Policy
 	(*Rollout)(nil),                     // 126: fleetwave.v1.Rollout
 	(*Commit)(nil),                      // 127: fleetwave.v1.Commit
-	(*CanaryRun)(nil),                   // 128: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 129: fleetwave.v1.Role
-	(*Limits)(nil),                      // 130: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 131: fleetwave.v1.Incident
-	(*Proposal)(nil),                    // 132: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 133: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 134: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 135: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 136: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 137: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 138: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 139: fleetwave.v1.ListProvidersResponse
+	(CommitState_Reason)(0),             // 128: fleetwave.v1.CommitState.Reason
+	(*CanaryRun)(nil),                   // 129: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 130: fleetwave.v1.Role
+	(*Limits)(nil),                      // 131: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 132: fleetwave.v1.Incident
+	(*Proposal)(nil),                    // 133: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 134: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 135: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 136: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 137: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 138: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 139: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 140: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
 	117, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
@@ -9602,213 +9683,214 @@ var file_control_proto_depIdxs = []int32{
 	41,  // 34: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
 	78,  // 35: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
 	78,  // 36: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	127, // 37: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	46,  // 38: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	128, // 39: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	120, // 40: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	52,  // 41: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	124, // 42: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	53,  // 43: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,   // 44: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	106, // 45: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	129, // 46: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	120, // 47: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	130, // 48: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	61,  // 49: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	118, // 50: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	124, // 51: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	107, // 52: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	108, // 53: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	109, // 54: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	110, // 55: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	111, // 56: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	112, // 57: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	2,   // 58: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	124, // 59: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	123, // 60: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	74,  // 61: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	118, // 62: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	126, // 63: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	83,  // 64: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	84,  // 65: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	86,  // 66: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	21,  // 67: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	82,  // 68: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	81,  // 69: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	127, // 70: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	127, // 71: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	131, // 72: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	79,  // 73: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	75,  // 74: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	78,  // 75: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	78,  // 76: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	78,  // 77: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	78,  // 78: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	127, // 79: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	78,  // 80: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	78,  // 81: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	78,  // 82: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	77,  // 83: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	76,  // 84: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	78,  // 85: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	78,  // 86: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	78,  // 87: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	78,  // 88: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	78,  // 89: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	78,  // 90: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	80,  // 91: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	118, // 92: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	128, // 93: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	83,  // 94: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	86,  // 95: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	85,  // 96: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	83,  // 97: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	124, // 98: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	123, // 99: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	127, // 100: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	113, // 101: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	114, // 102: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	115, // 103: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	116, // 104: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	117, // 105: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	127, // 106: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	98,  // 107: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	98,  // 108: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	122, // 109: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	95,  // 110: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	117, // 111: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	98,  // 112: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	132, // 113: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	132, // 114: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	96,  // 115: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	96,  // 116: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 117: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	16,  // 118: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 119: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	22,  // 120: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	16,  // 121: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	16,  // 122: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	8,   // 123: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	11,  // 124: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	13,  // 125: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	24,  // 126: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	27,  // 127: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	28,  // 128: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	29,  // 129: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	30,  // 130: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	32,  // 131: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
-	35,  // 132: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	37,  // 133: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	38,  // 134: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	36,  // 135: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	39,  // 136: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	45,  // 137: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	48,  // 138: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	44,  // 139: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	43,  // 140: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	43,  // 141: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	43,  // 142: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
-	42,  // 143: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	50,  // 144: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	54,  // 145: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	56,  // 146: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	55,  // 147: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	133, // 148: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	134, // 149: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	58,  // 150: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	59,  // 151: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	6,   // 152: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	65,  // 153: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	67,  // 154: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	66,  // 155: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	66,  // 156: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	62,  // 157: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	64,  // 158: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	68,  // 159: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	69,  // 160: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	71,  // 161: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	72,  // 162: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	72,  // 163: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	87,  // 164: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	135, // 165: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	136, // 166: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	90,  // 167: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	93,  // 168: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	14,  // 169: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	92,  // 170: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	88,  // 171: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	94,  // 172: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	95,  // 173: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	102, // 174: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	104, // 175: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	99,  // 176: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	101, // 177: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 178: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 179: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	18,  // 180: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	23,  // 181: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 182: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 183: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	9,   // 184: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	12,  // 185: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 186: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	25,  // 187: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	137, // 188: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	126, // 189: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	126, // 190: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	31,  // 191: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	33,  // 192: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	126, // 193: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 194: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	126, // 195: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	126, // 196: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	40,  // 197: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	47,  // 198: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	49,  // 199: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 200: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 201: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 202: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 203: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	3,   // 204: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	51,  // 205: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	124, // 206: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	57,  // 207: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 208: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 209: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	138, // 210: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 211: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	60,  // 212: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	7,   // 213: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	3,   // 214: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	68,  // 215: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 216: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 217: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	63,  // 218: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 219: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	70,  // 220: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	18,  // 221: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 222: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	73,  // 223: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	73,  // 224: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	91,  // 225: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	139, // 226: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	91,  // 227: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	91,  // 228: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	123, // 229: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	15,  // 230: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 231: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	89,  // 232: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	3,   // 233: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	97,  // 234: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	103, // 235: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 236: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	100, // 237: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 238: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	178, // [178:239] is the sub-list for method output_type
-	117, // [117:178] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	128, // 37: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
+	127, // 38: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	46,  // 39: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	129, // 40: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	120, // 41: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	52,  // 42: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	124, // 43: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	53,  // 44: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 45: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	106, // 46: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	130, // 47: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	120, // 48: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	131, // 49: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	61,  // 50: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	118, // 51: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	124, // 52: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	107, // 53: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	108, // 54: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	109, // 55: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	110, // 56: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	111, // 57: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	112, // 58: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	2,   // 59: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	124, // 60: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	123, // 61: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	74,  // 62: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	118, // 63: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	126, // 64: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	83,  // 65: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	84,  // 66: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	86,  // 67: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	21,  // 68: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	82,  // 69: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	81,  // 70: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	127, // 71: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	127, // 72: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	132, // 73: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	79,  // 74: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	75,  // 75: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	78,  // 76: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	78,  // 77: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	78,  // 78: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	78,  // 79: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	127, // 80: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	78,  // 81: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	78,  // 82: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	78,  // 83: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	77,  // 84: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	76,  // 85: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	78,  // 86: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	78,  // 87: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	78,  // 88: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	78,  // 89: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	78,  // 90: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	78,  // 91: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	80,  // 92: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	118, // 93: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	129, // 94: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	83,  // 95: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	86,  // 96: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	85,  // 97: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	83,  // 98: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	124, // 99: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	123, // 100: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	127, // 101: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	113, // 102: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	114, // 103: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	115, // 104: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	116, // 105: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	117, // 106: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	127, // 107: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	98,  // 108: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	98,  // 109: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	122, // 110: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	95,  // 111: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	117, // 112: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	98,  // 113: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	133, // 114: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	133, // 115: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	96,  // 116: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	96,  // 117: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 118: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	16,  // 119: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 120: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	22,  // 121: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	16,  // 122: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	16,  // 123: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	8,   // 124: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	11,  // 125: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	13,  // 126: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	24,  // 127: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	27,  // 128: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	28,  // 129: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	29,  // 130: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	30,  // 131: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	32,  // 132: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
+	35,  // 133: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	37,  // 134: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	38,  // 135: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	36,  // 136: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	39,  // 137: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	45,  // 138: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	48,  // 139: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	44,  // 140: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	43,  // 141: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	43,  // 142: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	43,  // 143: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	42,  // 144: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	50,  // 145: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	54,  // 146: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	56,  // 147: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	55,  // 148: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	134, // 149: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	135, // 150: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	58,  // 151: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	59,  // 152: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	6,   // 153: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	65,  // 154: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	67,  // 155: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	66,  // 156: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	66,  // 157: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	62,  // 158: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	64,  // 159: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	68,  // 160: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	69,  // 161: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	71,  // 162: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	72,  // 163: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	72,  // 164: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	87,  // 165: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	136, // 166: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	137, // 167: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	90,  // 168: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	93,  // 169: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	14,  // 170: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	92,  // 171: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	88,  // 172: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	94,  // 173: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	95,  // 174: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	102, // 175: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	104, // 176: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	99,  // 177: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	101, // 178: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 179: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 180: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	18,  // 181: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	23,  // 182: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 183: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 184: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	9,   // 185: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	12,  // 186: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 187: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	25,  // 188: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	138, // 189: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	126, // 190: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	126, // 191: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	31,  // 192: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	33,  // 193: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	126, // 194: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 195: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	126, // 196: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	126, // 197: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	40,  // 198: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	47,  // 199: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	49,  // 200: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 201: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 202: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 203: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 204: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	3,   // 205: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	51,  // 206: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	124, // 207: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	57,  // 208: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 209: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 210: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	139, // 211: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 212: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	60,  // 213: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	7,   // 214: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	3,   // 215: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	68,  // 216: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 217: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 218: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	63,  // 219: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 220: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	70,  // 221: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	18,  // 222: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 223: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	73,  // 224: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	73,  // 225: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	91,  // 226: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	140, // 227: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	91,  // 228: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	91,  // 229: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	123, // 230: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	15,  // 231: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 232: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	89,  // 233: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	3,   // 234: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	97,  // 235: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	103, // 236: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 237: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	100, // 238: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 239: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	179, // [179:240] is the sub-list for method output_type
+	118, // [118:179] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -9816,6 +9898,7 @@ func file_control_proto_init() {
 	if File_control_proto != nil {
 		return
 	}
+	file_commitstate_proto_init()
 	file_access_proto_init()
 	file_fleet_proto_init()
 	file_control_proto_msgTypes[1].OneofWrappers = []any{}
