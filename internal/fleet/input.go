@@ -51,6 +51,7 @@ func CheckInput(s *api.Service) error {
 	}
 	for i, c := range s.GetPolicy().GetComparisons() {
 		need(!slices.ContainsFunc([]float64{c.GetMax(), c.GetMaxRatio(), c.Tolerance}, math.IsNaN), "rollout.compare[%d] has a limit that is no number", i)
+		problems = append(problems, checkEvidence(fmt.Sprintf("rollout.compare[%d]", i), c, s.Policy))
 	}
 	for i, stage := range s.Stages {
 		entry := fmt.Sprintf("stages[%d]", i)

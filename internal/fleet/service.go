@@ -260,8 +260,6 @@ func CheckService(s *api.Service) error {
 			"%s.prometheus of %s must be the server's URL, unless there is a command", entry, c.Name)
 		need(tellsBuildsApart(c.Query),
 			"%s.query of %s must use $build or $hosts, to tell the new from the old", entry, c.Name)
-		need(UnstatedLookBack(c) == 0, "%s.query of %s looks back for %v, and would see the builds that its hosts ran before: "+
-			"select by $build, or set looks_back to how long rollouts must pause after a bad build", entry, c.Name, UnstatedLookBack(c))
 		need(c.Max != nil || c.MaxRatio != nil,
 			"%s.max or max_ratio is missing from %s: say which values are bad", entry, c.Name)
 	}

@@ -22,8 +22,9 @@ func TestACommandAnswersByItsExitStatus(t *testing.T) {
 	for script, want := range map[string]rollout.Finding{
 		`grep -o '"hosts":."h1"'`:                 {Result: rollout.Good, Saw: `"hosts":["h1"`},
 		`echo; echo $FLEETWAVE_NEW_BUILD; exit 1`: {Result: rollout.Bad, Saw: "new"},
-		`echo no samples; exit 2`: {
-			Result: rollout.Missing, Saw: "no answer from the command (exit status 2): no samples",
+		`echo no samples; exit 75`:                {Result: rollout.Missing, Saw: "no data from the command: no samples"},
+		`echo wrong usage; exit 2`: {
+			Result: rollout.Missing, Saw: "no answer from the command (exit status 2): wrong usage", Unanswered: true,
 		},
 		`kill -9 $$`: {
 			Result: rollout.Missing, Saw: "no answer from the command (signal: killed): it printed nothing", Unanswered: true,
@@ -58,7 +59,8 @@ func TestAnEmptyAnswerIsToldFromNone(t *testing.T) {
 		{t.Context(), &api.Comparison{Prometheus: server.URL, Query: "empty"}, false},
 		{t.Context(), &api.Comparison{Prometheus: server.URL, Query: "overloaded"}, true},
 		{expired, &api.Comparison{Prometheus: server.URL, Query: "empty"}, true},
-		{t.Context(), &api.Comparison{Command: []string{"sh", "-c", "exit 2"}}, false},
+		{t.Context(), &api.Comparison{Command: []string{"sh", "-c", "exit 75"}}, false},
+		{t.Context(), &api.Comparison{Command: []string{"sh", "-c", "if"}}, true},
 		{t.Context(), &api.Comparison{Command: []string{"sh", "-c", "kill -s KILL $$"}}, true},
 		{t.Context(), &api.Comparison{Command: []string{"sh", "-c", "/no/such/program"}}, true},
 		{expired, &api.Comparison{Command: []string{"sleep", "600"}}, true},

@@ -20,8 +20,9 @@ import (
 // nobody is the user that commands run as when the controller is root, so that they cannot read the fleet's key.
 const nobody = 65534
 
-// firstShellStatus is the lowest exit status by which a shell says that a program could not be started, or was killed.
-const firstShellStatus = 126
+// noDataStatus is the one exit status by which a command says that there is no data. It is EX_TEMPFAIL, which no shell or common tool
+// gives for a mistake in the command.
+const noDataStatus = 75
 
 // systemFolders is all that a command may read when it runs as the controller's own user. That user may own other keys
 // besides this controller's, so it is safer to list what is allowed than what is forbidden.
@@ -31,8 +32,8 @@ var systemFolders = []string{
 	"/dev/zero", "/dev/random", "/dev/urandom",
 }
 
-// runCommand gives the command the analysis as JSON on its standard input. Exit status 0 is good, 1 is bad, and anything
-// else is missing data. The finding quotes the last line of the output.
+// runCommand gives the command the analysis as JSON on its standard input. Exit status 0 is good, 1 is bad, and
+// noDataStatus is missing data. Anything else means that the command is broken. The finding quotes the last line of the output.
 func runCommand(ctx context.Context, q *rollout.Analysis, hidden []string) rollout.Finding {
 	input, err := json.Marshal(map[string]any{
 		"service": q.Service, "rollout": q.Rollout, "wave": q.Wave, "window_s": q.Window.Seconds(), "new": q.New, "old": q.Old,
@@ -49,9 +50,10 @@ func runCommand(ctx context.Context, q *rollout.Analysis, hidden []string) rollo
 		return found(rollout.Good, "%s", said)
 	case exit != nil && exit.ExitStatus() == 1:
 		return found(rollout.Bad, "%s", said)
+	case exit != nil && exit.ExitStatus() == noDataStatus && ctx.Err() == nil:
+		return missing(false, "no data from the command: %s", said)
 	default:
-		crashed := exit == nil || exit.Signaled() || exit.ExitStatus() >= firstShellStatus
-		return missing(ctx.Err() != nil || crashed, "no answer from the command (%v): %s", cmp.Or(ctx.Err(), err), said)
+		return missing(true, "no answer from the command (%v): %s", cmp.Or(ctx.Err(), err), said)
 	}
 }
 

@@ -33,7 +33,7 @@ run: {command: sleep 600}
 rollout:
   waves: [30, 100]
   bake: 1s
-  compare: [{name: theft, command: [%s]}]
+  compare: [{name: theft, command: [%s], looks_back: 0s}]
 `
 
 // As under the packaged unit, the controllers are not root, so a command cannot be given another user.

@@ -17,7 +17,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 // errAsking marks a query that failed, wholly or in part, as opposed to one whose answer holds no number.
@@ -37,13 +36,39 @@ func noNumber(what string, err error) rollout.Finding {
 
 func infinite(value float64) error { return unusable{fmt.Errorf("the query gives %g", value)} }
 
-// compare finds a comparison good only on whole answers that are finite numbers.
+// compare finds a comparison good only on whole answers that are finite numbers, and that come from samples since the switch.
 func (s server) compare(ctx context.Context, q *rollout.Analysis) rollout.Finding {
-	asked := clock.Wall()
-	value, at, err := s.query(ctx, q, q.New, 0)
-	ahead := clockAhead(at, asked, clock.Wall())
+	f := s.judge(ctx, q)
+	if f.Unanswered || f.Unusable || q.SinceSwitch == 0 {
+		return f
+	}
+	cohorts := []rollout.Cohort{q.New}
+	if q.MaxRatio != nil && q.Old.Figure == nil && len(q.Old.Hosts) > 0 {
+		cohorts = append(cohorts, q.Old)
+	}
+	for _, series := range fleet.ReadQuery(q.Comparison).Series {
+		if f.Result == rollout.Bad && series.InWindow { // One host's new samples are enough to find fault.
+			continue
+		}
+		for _, cohort := range cohorts {
+			if late, err := s.lateSeries(ctx, q, series, cohort); err != nil {
+				return noNumber("no data on the age of the samples", err)
+			} else if late != nil {
+				f = missing(false, "%v has too few samples since its host switched", late)
+				f.Late = true
+				return f
+			}
+		}
+	}
+	return f
+}
+
+func (s server) judge(ctx context.Context, q *rollout.Analysis) rollout.Finding {
+	value, err := s.number(ctx, q, q.New)
 	hasOld := q.Old.Build != "" && len(q.Old.Hosts) > 0
 	switch {
+	case err != nil && q.ForFigure:
+		return noNumber("no data", err)
 	case err != nil:
 		return noNumber("no data for the new hosts", err)
 	case q.Max != nil && value > *q.Max:
@@ -54,13 +79,16 @@ func (s server) compare(ctx context.Context, q *rollout.Analysis) rollout.Findin
 		return passIfFinite(value, ", and there are no old ones")
 	}
 
-	old, _, err := s.query(ctx, q, q.Old, ahead)
+	old, err := s.number(ctx, q, q.Old)
 	if err == nil && math.IsInf(old, 0) {
 		err = infinite(old)
 	}
 	if err != nil {
 		f := noNumber(fmt.Sprintf("%.4g on the new hosts, but no data for the old", value), err)
 		f.OnlyOldIsMissing = !f.Unanswered && !f.Unusable
+		if f.OnlyOldIsMissing && q.PassIfMissing && value >= 0 && value <= q.Tolerance { // Even an old figure of zero would allow that.
+			return passIfFinite(value, ", which is within the tolerance, and no data for the old")
+		}
 		return f
 	}
 	if limit := old**q.MaxRatio + q.Tolerance; value > limit {
@@ -69,84 +97,104 @@ func (s server) compare(ctx context.Context, q *rollout.Analysis) rollout.Findin
 	return passIfFinite(value, fmt.Sprintf(" against %.4g on the old", old))
 }
 
-// clockAhead returns how far Prometheus's clock is ahead of this one, given the time that it put on an answer about the present.
-// It errs towards the past, since a later moment than was meant may show the new build in place of the old.
-func clockAhead(theirs, asked, answered time.Time) time.Duration {
-	if theirs.Before(asked.Truncate(time.Second)) || theirs.After(answered) {
-		return theirs.Sub(answered)
+// lateSeries returns the labels of a series that has not been sampled often enough since the switch, or nil if there is none.
+// Prometheus works out the ages by its own clock.
+func (s server) lateSeries(ctx context.Context, q *rollout.Analysis, series fleet.Series, of rollout.Cohort) (model.Metric, error) {
+	allowed := q.SinceSwitch
+	if series.InWindow {
+		allowed = q.Window
 	}
-	return 0
+	oldest, err := s.firstSeries(ctx, q, "topk(1, time() - timestamp("+series.Selector+"))", of)
+	if err != nil || oldest == nil {
+		return nil, err
+	} else if float64(oldest.Value) > max(allowed, time.Second).Seconds() {
+		return oldest.Metric, nil
+	} else if !series.NeedsTwoSamples {
+		return nil, nil
+	}
+	sparsest, err := s.firstSeries(ctx, q, "bottomk(1, count_over_time("+series.Selector+"[$window]))", of)
+	if err != nil || sparsest == nil || sparsest.Value != 1 {
+		return nil, err
+	}
+	return sparsest.Metric, nil
 }
 
-// clocksAgree is how far apart two readings of one moment may be.
-const clocksAgree = 5 * time.Second
-
-// onTheirClock returns a cohort's time by the clock of Prometheus, which is so far ahead of this one. The time may have been stamped
-// before this clock went wrong. It then needs no correction, which shows if counting back on their clock leads to the same moment.
-func onTheirClock(of rollout.Cohort, ahead time.Duration) time.Time {
-	stamped, counted := time.UnixMilli(of.AsOfUnixMs), time.UnixMilli(of.CountedBackUnixMs)
-	if counted.Sub(stamped) > clocksAgree && counted.Add(ahead).Sub(stamped).Abs() <= clocksAgree {
-		return time.UnixMilli(min(of.AsOfUnixMs, counted.Add(ahead).UnixMilli()))
+// firstSeries returns nil if the answer names none.
+func (s server) firstSeries(ctx context.Context, q *rollout.Analysis, query string, of rollout.Cohort) (*model.Sample, error) {
+	answer, err := s.ask(ctx, q.Prometheus, fillIn(query, q, of))
+	if vector, _ := answer.(model.Vector); len(vector) > 0 && len(vector[0].Metric) > 0 {
+		return vector[0], nil
 	}
-	return stamped.Add(ahead)
+	return nil, err
 }
 
 func passIfFinite(value float64, more string) rollout.Finding {
 	if math.IsInf(value, 0) {
 		return noNumber("no data for the new hosts", infinite(value))
 	}
-	return found(rollout.Good, "%.4g on the new hosts%s", value, more)
+	f := found(rollout.Good, "%.4g on the new hosts%s", value, more)
+	f.Value = value
+	return f
 }
 
-// query returns a number other than NaN, and its time by Prometheus's clock, which is so far ahead of this one.
-func (s server) query(ctx context.Context, q *rollout.Analysis, of rollout.Cohort, ahead time.Duration) (value float64, at time.Time, err error) {
-	client, err := prometheus.NewClient(prometheus.Config{Address: q.Prometheus, RoundTripper: s})
+// number returns a cohort's figure, which is not NaN.
+func (s server) number(ctx context.Context, q *rollout.Analysis, of rollout.Cohort) (float64, error) {
+	if of.Figure != nil && of.Figure.Value == nil {
+		return 0, errors.New("there was none before the first wave")
+	} else if of.Figure != nil {
+		return *of.Figure.Value, nil
+	}
+	answer, err := s.ask(ctx, q.Prometheus, fillIn(q.Query, q, of))
 	if err != nil {
-		return 0, at, err
-	}
-	// With no time given Prometheus uses its own clock, which is the one that its samples are on.
-	var asOf time.Time
-	if of.AsOfUnixMs != 0 {
-		asOf = onTheirClock(of, ahead)
-	}
-	answer, warnings, _, err := v1.NewAPI(wholeAnswers{client}).Query(ctx, fillIn(q, of), asOf)
-	if _, tooLong := errors.AsType[*http.MaxBytesError](err); tooLong {
-		return 0, at, unusable{errors.New("the query matches thousands of series, and must give one")}
-	} else if _, partial := errors.AsType[unusable](err); partial {
-		return 0, at, fmt.Errorf("%w: %w", errAsking, err)
-	} else if err != nil {
-		return 0, at, fmt.Errorf("%w: %s", errAsking, s.redact(fleet.WithoutURL(err).Error()))
-	}
-	for _, warning := range warnings {
-		// Some versions put mere advice among the warnings.
-		if !strings.HasPrefix(warning, "PromQL info:") {
-			return 0, at, unusable{fmt.Errorf("%w: it warns that %s", errAsking, s.redact(warning))}
-		}
+		return 0, err
 	}
 	return numberIn(answer)
 }
 
-func numberIn(answer model.Value) (_ float64, at time.Time, _ error) {
+// ask is always about the present, by Prometheus's own clock, which is the one that its samples are on.
+func (s server) ask(ctx context.Context, address, query string) (model.Value, error) {
+	client, err := prometheus.NewClient(prometheus.Config{Address: address, RoundTripper: s})
+	if err != nil {
+		return nil, err
+	}
+	answer, warnings, _, err := v1.NewAPI(wholeAnswers{client}).Query(ctx, query, time.Time{})
+	if _, tooLong := errors.AsType[*http.MaxBytesError](err); tooLong {
+		return nil, unusable{errors.New("the query matches thousands of series, and must give one")}
+	} else if _, partial := errors.AsType[unusable](err); partial {
+		return nil, fmt.Errorf("%w: %w", errAsking, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %s", errAsking, s.redact(fleet.WithoutURL(err).Error()))
+	}
+	for _, warning := range warnings {
+		// Some versions put mere advice among the warnings.
+		if !strings.HasPrefix(warning, "PromQL info:") {
+			return nil, unusable{fmt.Errorf("%w: it warns that %s", errAsking, s.redact(warning))}
+		}
+	}
+	return answer, nil
+}
+
+func numberIn(answer model.Value) (float64, error) {
 	var value model.SampleValue
 	switch answer := answer.(type) {
 	case *model.Scalar:
-		value, at = answer.Value, answer.Timestamp.Time()
+		value = answer.Value
 	case model.Vector:
 		if err := fmt.Errorf("the query matches %d series, and must give one", len(answer)); len(answer) == 0 {
-			return 0, at, err
+			return 0, err
 		} else if len(answer) > 1 {
-			return 0, at, unusable{err}
+			return 0, unusable{err}
 		} else if answer[0].Histogram != nil {
-			return 0, at, unusable{errors.New("the query gives a histogram, and must give a number: use histogram_quantile or histogram_count")}
+			return 0, unusable{errors.New("the query gives a histogram, and must give a number: use histogram_quantile or histogram_count")}
 		}
-		value, at = answer[0].Value, answer[0].Timestamp.Time()
+		value = answer[0].Value
 	default:
-		return 0, at, unusable{errors.New("the query must give one number")}
+		return 0, unusable{errors.New("the query must give one number")}
 	}
 	if math.IsNaN(float64(value)) {
-		return 0, at, errors.New("the query gives NaN") // That is 0/0, as when there has been no request.
+		return 0, errors.New("the query gives NaN") // That is 0/0, as when there has been no request.
 	}
-	return float64(value), at, nil
+	return float64(value), nil
 }
 
 // wholeAnswers refuses the answers that the library would take for a number, although they hold only a part of one, or none.
@@ -175,13 +223,17 @@ func (c wholeAnswers) Do(ctx context.Context, request *http.Request) (*http.Resp
 func isSet(field json.RawMessage) bool { return len(field) > 0 && string(field) != "null" }
 
 // fillIn replaces $build, $hosts and $window in the query. $hosts becomes a regular expression, escaped for use between
-// double quotes.
-func fillIn(q *rollout.Analysis, of rollout.Cohort) string {
+// double quotes. Several names are put in parentheses, so that "$hosts:8080" means each of them.
+func fillIn(query string, q *rollout.Analysis, of rollout.Cohort) string {
 	hosts := make([]string, len(of.Hosts))
 	for i, name := range of.Hosts {
 		hosts[i] = strings.ReplaceAll(regexp.QuoteMeta(name), `\`, `\\`)
 	}
-	return fleet.FillInQuery(q.Query, map[string]string{
-		"build": of.Build, "hosts": strings.Join(hosts, "|"), "window": fmt.Sprintf("%ds", max(1, q.Window/time.Second)),
+	pattern := strings.Join(hosts, "|")
+	if len(hosts) > 1 {
+		pattern = "(" + pattern + ")"
+	}
+	return fleet.FillInQuery(query, map[string]string{
+		"build": of.Build, "hosts": pattern, "window": fmt.Sprintf("%ds", max(1, q.Window/time.Second)),
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -68,7 +67,7 @@ func TestVariablesMayHaveBraces(t *testing.T) {
 		Comparison: &api.Comparison{Prometheus: server.URL, Query: "$build ${build} ${hosts:regex} ${window} ${1}"},
 		New:        rollout.Cohort{Build: "b", Hosts: []string{"h1", "h2"}}, Window: time.Minute,
 	}, nil)
-	if got := <-asked; got != "b b h1|h2 60s ${1}" {
+	if got := <-asked; got != "b b (h1|h2) 60s ${1}" {
 		t.Errorf("the query is %q", got)
 	}
 }
@@ -138,60 +137,26 @@ func TestTheLeaderSendsAComparisonsSecrets(t *testing.T) {
 	expect("rollout.compare", "", "secret", "delete", "site", "token")
 }
 
-func TestThePastIsAskedForByPrometheussOwnClock(t *testing.T) {
-	for _, ahead := range []time.Duration{0, -time.Hour, 24 * time.Hour} {
-		switched := time.Now().Add(ahead)
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			at, value := time.Now().Add(ahead), "NaN"
-			if seconds, err := strconv.ParseFloat(r.FormValue("time"), 64); err == nil {
-				at = time.UnixMilli(int64(seconds * 1000))
-			}
-			if age := switched.Sub(at); age < time.Second && !at.After(time.Now().Add(ahead)) {
-				value = "50"
-			} else if age > 0 && age < 10*time.Minute {
-				value = "1"
-			}
-			fmt.Fprint(w, vector(fmt.Sprintf(`, "value": [%.3f, %q]`, float64(at.UnixMilli())/1000, value), ""))
-		}))
-		defer server.Close()
-		for ago, saw := range map[time.Duration]string{time.Minute: "50 on the new hosts against 1", 48 * time.Hour: "no data for the old"} {
-			got := analysis.Run(t.Context(), &rollout.Analysis{
-				Comparison: &api.Comparison{Prometheus: server.URL, Query: "errors", MaxRatio: new(2.0)},
-				Old:        rollout.Cohort{Build: "old", Hosts: []string{"h1"}, AsOfUnixMs: switched.Add(-ahead - ago).UnixMilli()},
-			}, nil)
-			if !strings.Contains(got.Saw, saw) || got.OnlyOldIsMissing != (ago > time.Hour) {
-				t.Errorf("with a clock %v ahead, a baseline of %v ago gave %+v", ahead, ago, got)
-			}
+func TestARecordedFigureTakesThePlaceOfAQueryAboutThePast(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("time") != "" || r.FormValue("query") != "new" {
+			t.Errorf("it asked %v", r.Form)
 		}
-	}
-}
-
-func TestABaselineIsFoundWhateverHasBecomeOfTheClocks(t *testing.T) {
-	for name, c := range map[string]struct{ wasAhead, isAhead, stoodStill time.Duration }{
-		"the wall clock has jumped ahead":    {isAhead: time.Hour},
-		"it has been set back to the time":   {wasAhead: time.Hour},
-		"fleet time has stood still":         {stoodStill: time.Hour},
-		"that, under a clock that is ahead":  {wasAhead: 3 * time.Hour, isAhead: 3 * time.Hour, stoodStill: time.Hour},
-		"that, under a clock that is behind": {wasAhead: -time.Hour, isAhead: -time.Hour, stoodStill: time.Hour},
-	} {
-		baseline := time.Now().Add(-c.isAhead - 2*time.Hour)
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			at, value := time.Now().Add(-c.isAhead), "50"
-			if seconds, err := strconv.ParseFloat(r.FormValue("time"), 64); err == nil {
-				if at, value = time.UnixMilli(int64(seconds*1000)), "NaN"; at.Sub(baseline).Abs() < 10*time.Minute {
-					value = "1"
-				}
-			}
-			fmt.Fprint(w, vector(fmt.Sprintf(`, "value": [%.3f, %q]`, float64(at.UnixMilli())/1000, value), ""))
-		}))
-		defer server.Close()
-		stamped, counted := baseline.Add(c.wasAhead).UnixMilli(), baseline.Add(c.isAhead+c.stoodStill).UnixMilli()
+		fmt.Fprint(w, number("0.5", ""))
+	}))
+	defer server.Close()
+	for _, c := range []struct {
+		recorded  *float64
+		tolerance float64
+		want      rollout.Result
+	}{{new(0.3), 0, rollout.Good}, {new(0.2), 0, rollout.Bad}, {nil, 0.1, rollout.Missing}, {nil, 0.5, rollout.Good}} {
 		got := analysis.Run(t.Context(), &rollout.Analysis{
-			Comparison: &api.Comparison{Prometheus: server.URL, Query: "errors", MaxRatio: new(2.0)},
-			Old:        rollout.Cohort{Build: "old", Hosts: []string{"h1"}, AsOfUnixMs: min(stamped, counted), CountedBackUnixMs: counted},
+			Comparison: &api.Comparison{Prometheus: server.URL, Query: "$build", MaxRatio: new(2.0), Tolerance: c.tolerance, PassIfMissing: true},
+			New:        rollout.Cohort{Build: "new"},
+			Old:        rollout.Cohort{Build: "old", Hosts: []string{"h1"}, AsOfUnixMs: 1, Figure: &api.Figure{Value: c.recorded}},
 		}, nil)
-		if got.Result != rollout.Bad {
-			t.Errorf("if %s, it gave %+v", name, got)
+		if got.Result != c.want || got.OnlyOldIsMissing != (c.want == rollout.Missing) {
+			t.Errorf("%+v gave %+v", c, got)
 		}
 	}
 }

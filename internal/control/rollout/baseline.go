@@ -5,61 +5,122 @@ import (
 	"slices"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// A last wave has no hosts on the old build, so it is compared with a moment in the past: its baseline. A build that went badly shows
-// in its hosts' figures for some time afterwards, and another with the same fault would pass a comparison with that time. So the baseline
-// lies before it. But an old baseline knows nothing of an outage that has begun since. So only a fresh one can bar a build, and
-// after a failure against an old one the stage pauses until it can have a fresh one.
+// A last wave has no hosts on the old build. So it is compared with a baseline: the figures that the stable release had while it ran
+// alone, which are in the log. A build that went badly may leave its mark on those for longer than anybody has stated, and another with
+// the same fault would then pass. So a rollout that closely follows one inherits its baseline. But an old baseline knows nothing of an
+// outage that has begun since. So only a fresh one can bar a build, and after a failure against an old one the stage pauses until it
+// can have a fresh one.
 
-// baseline is the rollout's beginning, unless it closely follows rollouts that went badly. Then it is the beginning of the first of those.
-// If its first wave has waited until those no longer show, it is the opening of that.
-func baseline(svc *state.Service, of *api.Rollout) *api.Stamp {
-	began := baselineFrom(svc, of, of.Accepted)
-	if began != of.Accepted && len(of.Waves) > 0 && baselineFrom(svc, of, of.Waves[0].Opened) == of.Waves[0].Opened {
-		return of.Waves[0].Opened
+// assumedLookBack is how long a build is taken to leave its mark, if a comparison was stored before it had to state that.
+const assumedLookBack = 15 * time.Minute
+
+// baselineOf returns the baseline of a stage's newest rollout, or nil if it has none on record.
+func baselineOf(svc *state.Service, r *api.Rollout) *api.Baseline {
+	if b := svc.BaselineIn(r.StageIndex); b.GetRollout() == r.Id {
+		return b
 	}
-	return began
+	return nil
 }
 
-// baselineFrom returns the moment that it is given, unless a rollout that went badly may still have shown then.
-func baselineFrom(svc *state.Service, of *api.Rollout, began *api.Stamp) *api.Stamp {
-	if of.Previous == nil {
-		return began // There is nothing to compare with.
+// inheritedBaseline returns the stage's last baseline if a rollout that went badly may still show, and it has every figure. Otherwise it is nil.
+func (p *progress) inheritedBaseline() *api.Baseline {
+	last := p.svc.BaselineIn(p.StageIndex)
+	lacksFigure := func(c *api.Comparison) bool { return c.MaxRatio != nil && figureIn(last, c) == nil }
+	if last == nil || last.Release != p.Previous.GetId() || slices.ContainsFunc(p.Policy.Comparisons, lacksFigure) {
+		return nil
 	}
-	marksLast := lookBack(of.Policy)
-	for _, r := range slices.Backward(svc.Rollouts[:slices.Index(svc.Rollouts, of)]) {
-		_, gaveWay := svc.GaveWayAt(r) // A bare majority's ending does not say how far the build came.
-		switch {
-		case r.StageIndex != of.StageIndex:
-		case r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED && r.Withdrawal == nil:
-			return began
-		case fleet.Millis(began.FleetMs)-leftHostsAt(svc, r) >= marksLast:
-		case gaveWay || mayHaveLeftMark(r):
-			began = r.Accepted
+	// A command fetches its own figure, and the time before a withdrawn release may be too long ago for that.
+	hasCommand := slices.ContainsFunc(p.Policy.Comparisons, func(c *api.Comparison) bool { return len(c.Command) > 0 })
+	longest := lookBack(p.Policy)
+	for _, r := range slices.Backward(p.svc.Rollouts) {
+		if r.StageIndex != p.StageIndex || r.Ending == nil {
+			continue
+		}
+		succeeded := r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED
+		if succeeded && (r.Withdrawal == nil || hasCommand) {
+			break
+		}
+		_, gaveWay := p.svc.GaveWayAt(r) // A bare majority's ending does not say how far the build came.
+		if p.now()-leftHostsAt(p.svc, r) < longest && (gaveWay || mayHaveLeftMark(r)) {
+			return last
 		}
 	}
-	return began
+	return nil
 }
 
-// comparesWithThePast reports whether a comparison can see no old hosts. The last wave has none, and a query that goes only by $build
-// cannot tell them from those that run the same build under new settings.
-func (p *progress) comparesWithThePast(c *api.Comparison) bool {
-	blind := p.Release.Build == p.Previous.GetBuild() && c.MaxRatio != nil && fleet.SelectsByBuild(c) && !fleet.SelectsByHosts(c)
+// lastSwitch returns when a stage's hosts were last told to leave a release for the stable one, and whether that was a rollback.
+func lastSwitch(svc *state.Service, stage uint32) (at time.Duration, back bool) {
+	for _, r := range slices.Backward(svc.Rollouts) {
+		_, gaveWay := svc.GaveWayAt(r)
+		switch {
+		case r.StageIndex != stage || r.Ending == nil:
+		case r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED && r.Withdrawal == nil:
+			if back {
+				return at, true
+			}
+			return fleet.Millis(cmp.Or(state.OpenWave(r).GetReached(), r.Ending.Ended).GetFleetMs()), false
+		case len(r.Waves) > 0 || gaveWay || !fleet.TimedOut(r.Ending.Cause):
+			at, back = max(at, leftHostsAt(svc, r)), true
+		}
+	}
+	return at, back
+}
+
+// aloneSince returns since when the stable release has had the rollout's stage to itself.
+func (p *progress) aloneSince() time.Duration {
+	at, _ := lastSwitch(p.svc, p.StageIndex)
+	return max(at, p.term.service(p.Service).rollbacks.returningAt)
+}
+
+// waitForMarksToClear holds a stage back while a comparison still sees a release that was rolled back. The next would otherwise be
+// blamed for it. The wait is empty if none does.
+func (t *term) waitForMarksToClear(svc *state.Service, stage uint32, policy *api.Policy) wait {
+	if len(policy.Comparisons) == 0 {
+		return wait{}
+	}
+	at, back := lastSwitch(svc, stage)
+	if !back || svc.StableIn(int(stage)) == nil {
+		return wait{}
+	}
+	at = max(at, t.service(svc.Name()).rollbacks.returningAt)
+	if t.now() >= at+fleet.MostLookBack(policy) {
+		return wait{}
+	}
+	for _, c := range policy.Comparisons {
+		if q := fleet.ReadQuery(c); !q.OnlyByBuild && marksLast(q) > 0 {
+			if ends := at + min(marksLast(q), fleet.MostLookBack(policy)); t.now() < ends {
+				return waitf("the comparison %s to stop seeing the build that was rolled back", c.Name).until(ends)
+			}
+		}
+	}
+	return wait{}
+}
+
+func marksLast(q fleet.Query) time.Duration {
+	if q.Unreadable != "" && !q.OnlyByBuild {
+		return max(q.LooksBack, assumedLookBack)
+	}
+	return q.LooksBack
+}
+
+// comparesWithThePast reports whether a comparison can see no old hosts. The last wave has none, and a stored ratio that does not
+// select its hosts cannot tell them from those that run the same build under new settings.
+func (p *progress) comparesWithThePast(i int) bool {
+	blind := p.Release.Build == p.Previous.GetBuild() && p.Policy.Comparisons[i].MaxRatio != nil && !p.comparisons[i].query.ByHosts
 	return blind || state.InLastWave(p.Rollout)
 }
 
-// cohortAtBaseline samples some hosts as they were then. The wall clock that gave the baseline may have been another leader's, or have
-// been set since, and fleet time may have stood still. So it takes the earlier of the two answers, which cannot show the new release.
-func (p *progress) cohortAtBaseline(hosts *roaring.Bitmap) Cohort {
-	old, at := p.cohort(p.Previous, hosts), baseline(p.svc, p.Rollout)
-	old.CountedBackUnixMs = p.stamp.WallUnixMs - (p.stamp.FleetMs - at.FleetMs)
-	old.AsOfUnixMs = min(at.WallUnixMs, old.CountedBackUnixMs)
+// cohortAtBaseline describes the healthy hosts as they were then. The wall clock that gave that time may have been another leader's, or
+// have been set since, and fleet time may have stood still. So a command is told the earlier of the two answers, which cannot show the
+// new release.
+func (p *progress) cohortAtBaseline(figure *api.Figure) Cohort {
+	old, at := p.cohort(p.Previous, p.healthy), cmp.Or(baselineOf(p.svc, p.Rollout).GetTaken(), p.Accepted)
+	old.Figure, old.AsOfUnixMs = figure, min(at.WallUnixMs, p.stamp.WallUnixMs-(p.stamp.FleetMs-at.FleetMs))
 	return old
 }
 
@@ -71,8 +132,17 @@ func leftHostsAt(svc *state.Service, r *api.Rollout) time.Duration {
 	return fleet.Millis(cmp.Or(r.Withdrawal.GetCommitted(), r.Withdrawal.GetOrdered(), r.Ending.Ended).FleetMs)
 }
 
-func hasFreshBaseline(svc *state.Service, r *api.Rollout) bool {
-	return baseline(svc, r).FleetMs == r.Accepted.FleetMs
+// hadFreshBaseline is about a stage's newest rollout, once that has opened a wave.
+func hadFreshBaseline(svc *state.Service, r *api.Rollout) bool {
+	b := baselineOf(svc, r)
+	return r.Previous == nil || b != nil && b.Taken.FleetMs >= r.Accepted.FleetMs
+}
+
+func (p *progress) hasFreshBaseline() bool {
+	if len(p.Waves) == 0 {
+		return p.inheritedBaseline() == nil
+	}
+	return hadFreshBaseline(p.svc, p.Rollout)
 }
 
 // mayHaveLeftMark reports whether a rollout that has failed or been withdrawn may show in its hosts' figures. Its build did badly, or an
@@ -86,14 +156,9 @@ func mayHaveLeftMark(r *api.Rollout) bool {
 func lookBack(policy *api.Policy) time.Duration {
 	longest := max(longStallPause, fleet.Millis(policy.BakeMs))
 	for _, c := range policy.Comparisons {
-		longest = max(longest, fleet.LooksBack(c))
+		longest = max(longest, marksLast(fleet.ReadQuery(c)))
 	}
 	return longest
-}
-
-// seesEarlierBuilds reports whether a comparison may take in what its hosts did before they had their present build.
-func seesEarlierBuilds(c *api.Comparison) bool {
-	return fleet.LooksBack(c) > 0 && !fleet.SelectsByBuild(c)
 }
 
 // lackedBaseline returns a stage's last rollout if its baseline may be why that has neither succeeded nor had a verdict, or else nil.
@@ -102,30 +167,10 @@ func lackedBaseline(svc *state.Service, stage int) *api.Rollout {
 		if int(r.StageIndex) != stage {
 			continue
 		}
-		if len(svc.Spec.Policy.Comparisons) > 0 && (timedOutInLastBake(r) || r.Ending.GetWorseWithoutControl() && !hasFreshBaseline(svc, r)) {
+		if len(svc.Spec.Policy.Comparisons) > 0 && (timedOutInLastBake(r) || r.Ending.GetWorseWithoutControl() && !hadFreshBaseline(svc, r)) {
 			return r
 		}
 		break
-	}
-	return nil
-}
-
-// maxBaselineAge is how long monitoring is trusted to keep its data.
-const maxBaselineAge = 24 * time.Hour
-
-// withdrawnWhenOld returns a stage's newest rollout that was withdrawn so late that there may be no data of the time before it, or nil.
-func withdrawnWhenOld(svc *state.Service, stage int) *api.Rollout {
-	if len(svc.Spec.Policy.Comparisons) == 0 {
-		return nil
-	}
-	for _, r := range slices.Backward(svc.Rollouts) {
-		switch {
-		case int(r.StageIndex) != stage || r.Ending.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED:
-		case r.Withdrawal == nil:
-			return nil
-		case leftHostsAt(svc, r)-fleet.Millis(r.Accepted.FleetMs) > maxBaselineAge:
-			return r
-		}
 	}
 	return nil
 }
@@ -139,32 +184,23 @@ func timedOutInLastBake(r *api.Rollout) bool {
 // pauseForBaseline holds every commit and every retry back after such a rollout. On a busy branch there would otherwise never be
 // a fresh baseline: no bad build would be barred, and no sound one would pass in a lasting outage.
 func (t *term) pauseForBaseline(svc *state.Service, stage int) wait {
-	for _, r := range []*api.Rollout{lackedBaseline(svc, stage), withdrawnWhenOld(svc, stage)} {
-		if r == nil {
-			continue
-		}
+	if r := lackedBaseline(svc, stage); r != nil {
 		if ends := leftHostsAt(svc, r) + lookBack(svc.Spec.Policy); t.now() < ends {
-			why := r.Ending.Reason
-			if r.Withdrawal != nil {
-				why = "rollout " + r.Id + " was rolled back"
-			}
-			return waitf("the stable build to run alone, so that the next can be compared with it (%s)", why).until(ends)
+			return waitf("the stable build to run alone, so that the next can be compared with it (%s)", r.Ending.Reason).until(ends)
 		}
 	}
-	return wait{}
+	return t.waitForMarksToClear(svc, uint32(stage), svc.Spec.Policy)
 }
 
 // outageMayExplainComparison reports whether a failed comparison must bar nothing.
 func (p *progress) outageMayExplainComparison() bool {
-	// An early wave tends to take the same hosts as the one before it, and so inherits its marks.
-	marked := !hasFreshBaseline(p.svc, p.Rollout) && slices.ContainsFunc(p.Policy.Comparisons, seesEarlierBuilds)
-	hasControl := p.failedBesideOldHosts() && !p.limits.mayBeBrokenBeside() && !marked
+	hasControl := p.failedBesideOldHosts() && !p.limits.mayBeBrokenBeside()
 	return p.isSparedAsFirst() || !hasControl && !(p.followsPause() && p.limits.keptAlone())
 }
 
 func (p *progress) failedBesideOldHosts() bool {
 	for i, c := range p.comparisons {
-		if c.badInARow >= badFindings && !p.comparesWithThePast(p.policy.Comparisons[i]) {
+		if c.badInARow >= badFindings && !p.comparesWithThePast(i) {
 			return true
 		}
 	}
@@ -175,5 +211,5 @@ func (p *progress) failedBesideOldHosts() bool {
 // an outage which is still going on fills the baseline too.
 func (p *progress) followsPause() bool {
 	earlier := p.unexplainedStalls()
-	return len(earlier) > 0 && !p.soonAfter(earlier[len(earlier)-1]) && hasFreshBaseline(p.svc, p.Rollout)
+	return len(earlier) > 0 && !p.soonAfter(earlier[len(earlier)-1]) && p.hasFreshBaseline()
 }

@@ -12,40 +12,37 @@ import (
 
 func neverHigh(*rig, *host) bool { return false }
 
-// The commit that is rolled back has been live for two hours.
-func TestAfterARollbackTheFirstWaveWaitsOnlyIfTheBaselineHasNoData(t *testing.T) {
-	for kept, within := range map[time.Duration]time.Duration{time.Hour: 7 * time.Minute, 24 * time.Hour: time.Minute} {
-		r := newGaugeRig(t, byRatio, 20*time.Second, neverHigh)
+// The monitoring keeps its data for two minutes, and the commit that is rolled back has been live for two days.
+func TestAFixIsNotComparedWithATimeOfWhichNoDataIsLeft(t *testing.T) {
+	for _, spec := range []*api.Comparison{byRatio, byCommand} {
+		r := newGaugeRig(t, spec, 20*time.Second, neverHigh)
 		r.land("bad")
 		r.untilShipped("bad")
 		r.runFor(time.Minute)
-		r.Time += 2 * time.Hour
+		r.Time += 48 * time.Hour
 		r.runFor(time.Minute)
 		r.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: r.Svc().Latest().Id}}})
 		r.runUntil("the withdrawal", func() bool { return r.Svc().Stable().Commit == "c1" })
 		left := r.Stamp().WallUnixMs
 		r.compare = func(q *rollout.Analysis) rollout.Finding {
-			if since := fleet.Millis(q.Old.AsOfUnixMs - left); q.Old.AsOfUnixMs != 0 && since > -2*time.Hour && since < 4*time.Minute {
-				t.Errorf("it is compared with %v after the rollback", since)
-			} else if q.Old.AsOfUnixMs != 0 && -since > kept {
-				return rollout.Finding{OnlyOldIsMissing: true}
+			if q.ForFigure || q.Old.AsOfUnixMs != 0 && q.Old.Figure == nil && fleet.Millis(q.Old.AsOfUnixMs-left) < 20*time.Second {
+				t.Errorf("by %s it asks about a time that is long past, or that the withdrawn build has marked: %+v", spec.Name, q)
 			}
 			return rollout.Finding{Result: rollout.Good}
 		}
 		r.Merge("fix")
 		r.Must(thawOrder())
-		byHand := r.ship("by hand")
-		if r.runFor(within); r.Svc().Rollout(byHand.Id).Ending.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
-			t.Errorf("with data of %v, it is waiting for %s", kept, r.waitingFor())
-		}
+		r.Svc().Spec.Policy.DeadlineMs = 120_000
+		wantSuccess(t, r.ending(r.ship("by hand")))
 	}
 }
 
 func TestAWallClockThatIsSetBackDoesNotMoveTheBaselineIntoTheRollout(t *testing.T) {
-	r := newGaugeRig(t, byRatio, 20*time.Second, neverHigh)
+	r := newGaugeRig(t, byCommand, 20*time.Second, neverHigh)
 	r.WallOffset = time.Hour
-	accepted, asked := r.Time, false
 	v2 := r.ship("v2")
+	r.untilWave(1)
+	accepted, asked := r.Time, false
 	r.WallOffset = 0
 	r.compare = func(q *rollout.Analysis) rollout.Finding {
 		if ago := fleet.Millis(r.Stamp().WallUnixMs - q.Old.AsOfUnixMs); q.Old.AsOfUnixMs != 0 {

@@ -27,8 +27,12 @@ type Analysis struct {
 	Service, Rollout string
 	// Wave is the open wave, counted from 1. It is zero for a canary run, whose id is in Rollout.
 	Wave int
-	// Window is how long the release has been baking.
+	// Window is how much of the past to take in. It is how long the release has been baking, less what the comparison adds by itself.
 	Window time.Duration
+	// SinceSwitch is how long the hosts have had their releases. No older sample may count. It is zero if the age does not matter.
+	SinceSwitch time.Duration
+	// ForFigure means that the stable release is only being measured.
+	ForFigure bool
 	// On a service's first rollout, Old.Build is empty.
 	New, Old Cohort
 
@@ -42,8 +46,8 @@ type Cohort struct {
 	Hosts []string `json:"hosts"`
 	// AsOfUnixMs is a time at which the hosts ran the build. It is set only if they no longer do.
 	AsOfUnixMs int64 `json:"as_of_unix_ms,omitempty"`
-	// CountedBackUnixMs is that time as the present wall clock has it, less the fleet time that has passed. It is never the earlier one.
-	CountedBackUnixMs int64 `json:"-"`
+	// Figure is what a query gave at that time. It is then not asked again.
+	Figure *api.Figure `json:"-"`
 }
 
 // A Result is the outcome of an analysis.
@@ -61,16 +65,21 @@ type Finding struct {
 	Result Result
 	// Saw is the value or the output behind the result, for people to read.
 	Saw string
+	// Value is what a query gave for the new cohort, unless the result is Missing.
+	Value float64
 	// Unanswered means that the data is missing because the question failed or timed out, and not because there is none.
 	Unanswered bool
 	// Unusable means that there is data, but that the answer is partial or is not one finite number. It never passes.
 	Unusable bool
-	// OnlyOldIsMissing means that Prometheus has data for the new cohort, and says that it has none for the old.
+	// OnlyOldIsMissing means that Prometheus has data for the new cohort, and none for the old. No wave passes on that.
 	OnlyOldIsMissing bool
+	// Late means that a series has yet to be sampled since its host switched. No wave passes on that either.
+	Late bool
 }
 
 // A comparisonState tracks the analyses of one comparison during a bake.
 type comparisonState struct {
+	query     fleet.Query
 	running   *Analysis // nil unless the driver is working on one
 	answered  *Analysis // the latest that has been answered
 	finding   Finding   // the answer to it
@@ -78,11 +87,26 @@ type comparisonState struct {
 	wasBad    bool
 	// lastWasBad is about the latest result that was not Missing, which may be an earlier leader's.
 	lastWasBad bool
+	// oneSidedInARow counts the latest findings that had data only for the new hosts.
+	oneSidedInARow int
 }
+
+func newComparisonStates(policy *api.Policy) []comparisonState {
+	states := make([]comparisonState, len(policy.Comparisons))
+	for i, spec := range policy.Comparisons {
+		states[i].query = fleet.ReadQuery(spec)
+	}
+	return states
+}
+
+func (c *comparisonState) saw() string { return cmp.Or(c.finding.Saw, "no finding yet") }
 
 func (c *comparisonState) record(analysis *Analysis, f Finding) {
 	c.running = nil
 	c.answered, c.finding = analysis, f
+	if c.oneSidedInARow++; !f.OnlyOldIsMissing {
+		c.oneSidedInARow = 0
+	}
 	switch f.Result {
 	case Bad:
 		c.badInARow++
@@ -92,8 +116,9 @@ func (c *comparisonState) record(analysis *Analysis, f Finding) {
 	}
 }
 
-// dueAnalyses returns the analyses to start now. Each comparison runs at its interval during a bake, and when the bake ends.
-func (b *bake) dueAnalyses(wave int, bakeBegan, bakeEnds time.Duration, control func(*api.Comparison) Cohort) (due []*Analysis) {
+// dueAnalyses returns the analyses to start now. Each comparison runs at its interval during a bake, and as soon as a good finding
+// would count. Complete adds the old cohort.
+func (b *bake) dueAnalyses(wave int, bakeBegan time.Duration, countsFrom func(i int) time.Duration, complete func(i int, a *Analysis)) (due []*Analysis) {
 	for i, spec := range b.policy.Comparisons {
 		c := &b.comparisons[i]
 		lastAsked := bakeBegan - 1
@@ -101,14 +126,15 @@ func (b *bake) dueAnalyses(wave int, bakeBegan, bakeEnds time.Duration, control 
 			lastAsked = max(lastAsked, c.answered.asked)
 		}
 		next := lastAsked + fleet.Millis(spec.IntervalMs)
-		if lastAsked < bakeEnds {
-			next = min(next, bakeEnds)
+		if from := countsFrom(i); lastAsked < from {
+			next = min(next, from)
 		}
 		if c.running == nil && b.now() >= next {
 			c.running = &Analysis{
 				Comparison: spec, Service: b.service, Rollout: b.release.Rollout, Wave: wave, Window: b.now() - bakeBegan,
-				New: b.cohort(b.release, b.healthy), Old: control(spec), owner: c, asked: b.now(),
+				SinceSwitch: max(b.now()-bakeBegan, time.Second), New: b.cohort(b.release, b.healthy), owner: c, asked: b.now(),
 			}
+			complete(i, c.running)
 			due = append(due, c.running)
 		}
 	}
@@ -134,19 +160,80 @@ func (b *bake) failedComparison() string {
 	return ""
 }
 
-// pendingComparison names a comparison that has not passed since the bake ended, or is empty if all have.
-func (b *bake) pendingComparison(bakeEnded time.Duration, passIfMissing func(*api.Comparison) bool) string {
+// pendingComparison names a comparison that has not passed since its findings began to count, or is empty if all have.
+func (b *bake) pendingComparison(countsFrom func(i int) time.Duration, passIfMissing func(*api.Comparison) bool) string {
 	for i, spec := range b.policy.Comparisons {
 		c := b.comparisons[i]
-		// A query that fails may hide bad data. Canaries leave that to the waves.
-		failedInWave := c.finding.Unanswered && c.answered.Wave > 0
-		noData := c.finding.Result == Missing && !c.finding.Unusable && !failedInWave
+		// Each of these may hide bad data. Canaries leave that to the waves.
+		hidesData := (c.finding.Unanswered || c.finding.Late || c.finding.OnlyOldIsMissing) && c.answered.Wave > 0
+		noData := c.finding.Result == Missing && !c.finding.Unusable && !hidesData
 		passed := c.finding.Result == Good || (noData && passIfMissing(spec) && !c.lastWasBad)
-		if c.answered == nil || c.answered.asked < bakeEnded || !passed {
-			return spec.Name + " (" + cmp.Or(c.finding.Saw, "no finding yet") + ")"
+		if c.answered == nil || c.answered.asked < countsFrom(i) || !passed {
+			return spec.Name + " (" + c.saw() + ")"
 		}
 	}
 	return ""
+}
+
+// lookBackInWave is how long a comparison goes on seeing what the wave's hosts did before they switched. Only a stored service can have
+// one that sees further than its deadline has room for.
+func (p *progress) lookBackInWave(i int) time.Duration {
+	if q := p.comparisons[i].query; p.Previous == nil || q.OnlyByBuild && p.Release.Build != p.Previous.Build {
+		return 0
+	}
+	return p.lookBackAlone(i)
+}
+
+// waveCountsFrom returns the time from which a good finding is about the open wave's bake, and about nothing before it. An operator's
+// promotion cuts that wait short too.
+func (p *progress) waveCountsFrom(i int) time.Duration {
+	bakeEnds, _ := state.BakedAt(p.Rollout)
+	wave := state.OpenWave(p.Rollout)
+	if wave.PromotedBy != "" {
+		return bakeEnds
+	}
+	from := fleet.Millis(wave.Reached.FleetMs) + p.lookBackInWave(i)
+	if p.comparisons[i].query.UsesWindow {
+		from += max(fleet.Millis(p.Policy.BakeMs), p.recordedWindow(i))
+	}
+	return max(bakeEnds, from)
+}
+
+// recordedWindow is the window of the figure with which the open wave is compared, or zero if there is none.
+func (p *progress) recordedWindow(i int) time.Duration {
+	if !p.comparesWithThePast(i) {
+		return 0
+	}
+	return fleet.Millis(p.figure(i).GetWindowMs())
+}
+
+// completeAnalysis gives an analysis of the open wave its old cohort, and a window that reaches back no further than the switch.
+func (p *progress) completeAnalysis(i int, a *Analysis) {
+	a.Window = max(a.Window-p.lookBackInWave(i), min(a.Window, fleet.Millis(p.Policy.BakeMs)))
+	// A sum over a longer window than the figure's would be larger. But a window that has too few samples must grow.
+	if c := p.comparisons[i]; p.recordedWindow(i) > 0 && (c.finding.Result != Missing || c.answered == nil || c.answered.asked < p.waveCountsFrom(i)) {
+		a.Window = min(a.Window, p.recordedWindow(i))
+	}
+	switch figure := p.figure(i); {
+	case figure.GetReleaseWasDown():
+	case !p.comparesWithThePast(i):
+		a.Old = p.cohort(p.Previous, p.oldHosts())
+	case figure != nil || a.MaxRatio == nil:
+		a.Old = p.cohortAtBaseline(figure)
+	}
+}
+
+// waitForComparisons returns what keeps the open wave from passing them, once its bake is over. It is empty if nothing does.
+func (p *progress) waitForComparisons(name string) wait {
+	for i, spec := range p.Policy.Comparisons {
+		if from := p.waveCountsFrom(i); p.now() < from {
+			return waitf("the comparison %s to see only the time since the hosts of %s switched", spec.Name, name).until(from)
+		}
+	}
+	if pending := p.pendingComparison(p.waveCountsFrom, (*api.Comparison).GetPassIfMissing); pending != "" {
+		return waitf("the comparison %s after %s%s", pending, name, p.adviceOnChangedComparisons())
+	}
+	return wait{}
 }
 
 // findings describes the latest finding of each comparison, for the record.

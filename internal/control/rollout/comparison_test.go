@@ -1,7 +1,6 @@
 package rollout_test
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -177,17 +176,19 @@ func TestABuildIsNotComparedWithTheTimeOfAnAbortedOne(t *testing.T) {
 	wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_STALLED)
 }
 
+const gaugeQuery = `avg(gauge{host=~"$hosts"})`
+
 var (
 	// notFar says that a comparison sees no further back than a bake.
 	notFar = new(int64(0))
 
 	byRatio   = ratioOf(1.5)
-	byLimit   = &api.Comparison{Name: "limit", Prometheus: "http://prometheus", Query: "$hosts", Max: new(1.5), LooksBackMs: notFar}
+	byLimit   = &api.Comparison{Name: "limit", Prometheus: "http://prometheus", Query: gaugeQuery, Max: new(1.5), LooksBackMs: notFar}
 	byCommand = &api.Comparison{Name: "command", Command: []string{"check-the-limit"}, LooksBackMs: notFar}
 )
 
 func ratioOf(most float64) *api.Comparison {
-	return &api.Comparison{Name: "ratio", Prometheus: "http://prometheus", Query: "$hosts", MaxRatio: &most, LooksBackMs: notFar}
+	return &api.Comparison{Name: "ratio", Prometheus: "http://prometheus", Query: gaugeQuery, MaxRatio: &most, LooksBackMs: notFar}
 }
 
 // newGaugeRig returns a fleet that has run the commit "c1". Each host has a gauge, which is 10 while isHigh says so and
@@ -203,7 +204,10 @@ func newGaugeRig(t *testing.T, spec *api.Comparison, lookBack time.Duration, isH
 		}
 	}
 	mean := func(c rollout.Cohort) float64 {
-		until, high := cmp.Or(c.AsOfUnixMs, r.Stamp().WallUnixMs), 0
+		if c.Figure != nil {
+			return c.Figure.GetValue()
+		}
+		until, high := r.Stamp().WallUnixMs, 0
 		for _, name := range c.Hosts {
 			from, _ := slices.BinarySearch(highAt[name], until-lookBack.Milliseconds())
 			to, _ := slices.BinarySearch(highAt[name], until)
@@ -216,10 +220,10 @@ func newGaugeRig(t *testing.T, spec *api.Comparison, lookBack time.Duration, isH
 		if q.MaxRatio != nil {
 			limit = *q.MaxRatio * mean(q.Old)
 		}
-		if mean(q.New) > limit {
+		if !q.ForFigure && mean(q.New) > limit {
 			return rollout.Finding{Result: rollout.Bad}
 		}
-		return rollout.Finding{Result: rollout.Good}
+		return rollout.Finding{Result: rollout.Good, Value: mean(q.New)}
 	}
 	r.land("c1")
 	r.untilShipped("c1")
@@ -347,7 +351,7 @@ func TestThePauseIsAsLongAsTheQueryLooksBack(t *testing.T) {
 		return !slices.ContainsFunc(r.hosts, func(h *host) bool { return h.serving.GetCommit() != "bad" })
 	})
 	r.land("bad")
-	if r.runFor(15 * time.Minute); len(r.Svc().Bars) == 0 {
+	if r.runFor((10 + 2*10 + 15) * time.Minute); len(r.Svc().Bars) == 0 { // The first figure and each first wave take ten minutes.
 		t.Errorf("the bad build's last rollout ended with %v", r.Svc().Latest().Ending)
 	}
 
@@ -356,7 +360,7 @@ func TestThePauseIsAsLongAsTheQueryLooksBack(t *testing.T) {
 	r.land("sound")
 	r.untilWave(2)
 	outage = true
-	if r.runFor(15 * time.Minute); len(r.Svc().Bars) > 0 || r.stageOf("sound") != "live" {
+	if r.runFor((15 + 2*10) * time.Minute); len(r.Svc().Bars) > 0 || r.stageOf("sound") != "live" {
 		t.Errorf("the sound build's last rollout ended with %v", r.Svc().Latest().Ending)
 	}
 }
@@ -383,7 +387,7 @@ func TestAFixIsNotBarredForWhatTheBuildBeforeItDidOnItsHosts(t *testing.T) {
 	r.land("bad")
 	r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
 	r.land("fix")
-	if r.runFor(7 * time.Minute); r.stageOf("fix") != "live" {
+	if r.runFor((7 + 2*5) * time.Minute); r.stageOf("fix") != "live" { // Each wave waits out the range.
 		t.Errorf("the fix's last rollout ended with %v", r.Svc().Latest().Ending)
 	}
 }
@@ -438,9 +442,7 @@ func TestAGapInTheDataDoesNotStayTheBaseline(t *testing.T) {
 
 // The new settings do harm only when every host has them.
 func TestRetriesOfSettingsDoNotProlongThePauseForEver(t *testing.T) {
-	spec := ratioOf(1.1)
-	spec.Query = `sum(rate(errors{host=~"$hosts"}[10m]))`
-	r := newGaugeRig(t, spec, 20*time.Second, func(r *rig, _ *host) bool {
+	r := newGaugeRig(t, ratioOf(1.1), 20*time.Second, func(r *rig, _ *host) bool {
 		return r.allHave(func(release *api.Release) bool { return release.Run.Env["MODE"] == "bad" })
 	})
 	r.applyMode("bad")
@@ -621,10 +623,10 @@ func TestABadBuildIsBarredOnceAQueryAboutTheStableOneIsAnsweredAgain(t *testing.
 	}
 }
 
-// hiddenRatioOf returns a comparison that does not show how far it looks back, as through a recording rule.
+// hiddenRatioOf returns a comparison that was stored before it had to state how far it looks back.
 func hiddenRatioOf(most float64) *api.Comparison {
 	spec := ratioOf(most)
-	spec.LooksBackMs = nil
+	spec.Query, spec.LooksBackMs = `avg(job:gauge{host=~"$hosts"})`, nil
 	return spec
 }
 
@@ -650,7 +652,8 @@ func TestABadBuildIsNotComparedWithItselfHoweverFarTheComparisonLooksBack(t *tes
 		r.land("bad")
 		r.untilWave(1)
 		wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_STALLED)
-		if r.runFor(25 * time.Minute); r.Svc().Barred(statetest.BuildID("bad")) == nil {
+		// Each of two more rollouts waits for the marks of the last to clear, and then for its first wave.
+		if r.runFor(25*time.Minute + 4*fleet.MostLookBack(r.Svc().Spec.Policy)); r.Svc().Barred(statetest.BuildID("bad")) == nil {
 			t.Errorf("looking back for %v, the last rollout ended with %v", looksBack, r.Svc().Latest().Ending)
 		}
 	}
@@ -695,27 +698,4 @@ func TestABuildIsNotComparedWithTheTimeOfAWithdrawnOne(t *testing.T) {
 	r.Must(thawOrder())
 	r.untilWave(1)
 	wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_STALLED)
-}
-
-// The monitoring keeps its data for a day, and the commit that is rolled back has been live for two.
-func TestAFixIsNotComparedWithATimeOfWhichNoDataIsLeft(t *testing.T) {
-	r := newGaugeRig(t, byRatio, 20*time.Second, func(*rig, *host) bool { return false })
-	r.compare = func(q *rollout.Analysis) rollout.Finding {
-		if q.Old.AsOfUnixMs != 0 && fleet.Millis(r.Stamp().WallUnixMs-q.Old.AsOfUnixMs) > 24*time.Hour {
-			return rollout.Finding{}
-		}
-		return rollout.Finding{Result: rollout.Good}
-	}
-	r.land("bad")
-	r.untilShipped("bad")
-	r.runFor(time.Minute)
-	r.Time += 48 * time.Hour
-	r.runFor(time.Minute)
-	r.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: r.Svc().Latest().Id}}})
-	r.runUntil("the withdrawal", func() bool { return r.Svc().Stable().Commit == "c1" })
-	r.land("fix")
-	r.Must(thawOrder())
-	if r.runFor(7 * time.Minute); r.stageOf("fix") != "live" {
-		t.Errorf("the fix is waiting for %s", r.waitingFor())
-	}
 }

@@ -22,6 +22,8 @@ type rollbackTracker struct {
 	// overdue is the hosts that are overdue from any rollback, or nil. It is replaced only when its contents change, so a
 	// StatusMark can compare the pointer.
 	overdue *roaring.Bitmap
+	// returningAt is when a host was last seen to serve a recalled release, before that rollback's deadline.
+	returningAt time.Duration
 }
 
 // keyOf tells recalls apart. A rollout has several if its release was given other secrets.
@@ -71,6 +73,9 @@ func (t *rollbackTracker) updateRecall(svc *state.Service, recall *api.Recall, h
 	hosts.all.And(roaring.Or(offGoal, stillServing))
 	hosts.unrecorded = hosts.unrecorded || count(hosts.all) < before
 	if t.now() < fleet.Millis(recall.DueFleetMs) {
+		if hosts.all.Intersects(stillServing) {
+			t.returningAt = t.now()
+		}
 		return
 	}
 	// A host that still serves the release is always overdue. One that is down or silent stops being so when it is

@@ -325,18 +325,18 @@ func comparisonFields(c *api.Comparison) fields {
 		"query": text(&c.Query),
 		// The new value is bad above this.
 		"max": func(v value) { c.Max = new(v.number()) },
-		// The new value is bad above this times the old, plus `tolerance`.
+		// The new value is bad above this times the old, plus `tolerance`. The query must then use `$hosts`.
 		"max_ratio": func(v value) { c.MaxRatio = new(v.number()) },
 		// See `max_ratio`.
 		"tolerance": func(v value) { c.Tolerance = v.number() },
-		// Instead of a query. It reads both builds and their hosts as JSON, and has 30 s to exit with 0 (good) or 1 (bad).
+		// Instead of a query. It reads both builds and their hosts as JSON, and has 30 s to exit with 0 (good), 1 (bad) or 75 (no data).
 		"command": command(&c.Command),
 		// The time between comparisons. Default: a quarter of the bake, from 1 to 30 s.
 		"interval": positiveMillis(&c.IntervalMs),
 		// With `pass`, a wave moves on without data, unless the last was bad. Default: `wait`.
 		"if_missing": func(v value) { c.PassIfMissing = v.oneOf("wait", "pass") == "pass" },
-		// How long a build still shows in the result after it has left the hosts. After a bad one, commits may wait for that long.
-		// Default: the query's longest range, or 15 minutes if a command or a recording rule may hide one.
+		// How far it sees into the past, besides `$window`. Each wave waits that out. Default: read from the query.
+		// A command must state it, and so must a query of a recording rule.
 		"looks_back": func(v value) { c.LooksBackMs = new(v.millis(0)) },
 	}
 }

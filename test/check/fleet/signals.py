@@ -31,8 +31,9 @@ def comparisons(f):
     """A build that does worse is barred, through a failover too. Missing data, one bad result, or a value that is high for both, bars nothing."""
     f.apply()
     stable, values = f.settle("first"), {}
-    address = prometheus(f, lambda build: values["old" if build == stable["release"]["build"] else "new"]())
-    query = {"name": "errors", "prometheus": address, "query": "$build", "maxRatio": 1.5, "intervalMs": 1000}
+    # A query for a sample's age gets zero.
+    address = prometheus(f, lambda text: 0 if "timestamp" in text else values["old" if stable["release"]["build"] in text else "new"]())
+    query = {"name": "errors", "prometheus": address, "query": 'max(errors{build="$build",host=~"$hosts"})', "maxRatio": 1.5, "intervalMs": 1000}
 
     def ship(version, new=lambda: 1, old=lambda: 1, comparison=query, deadline=150):
         values.update(new=new, old=old)
@@ -53,7 +54,7 @@ def comparisons(f):
     ends(rollout, "CAUSE_VERDICT", "a build that does worse after a failover")
     f.start(leader), f.rejoined(leader)
     passes_only_stable = ["grep", "-F", f'"new":{{"build":"{stable["release"]["build"]}"']
-    command = {"name": "command", "command": passes_only_stable, "intervalMs": 1000, "looksBackMs": 0}  # Or it might still see the last bad build.
+    command = {"name": "command", "command": passes_only_stable, "intervalMs": 1000, "looksBackMs": 0}
     ends(ship("worse-by-a-command", comparison=command), "CAUSE_VERDICT", "a build that a command rejects")
     ends(ship("without-data", new=lambda: None, deadline=20), "CAUSE_DEADLINE", "a build of which there is no data")
     ends(ship("not-a-number", new=lambda: "NaN", deadline=20), "CAUSE_DEADLINE", "a build whose value is not a number")

@@ -1,0 +1,89 @@
+package analysis_test
+
+import (
+	"fmt"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/analysis"
+	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
+)
+
+// servePast starts a real Prometheus that scrapes nothing, and has these samples. Each is a series, a value and an age in seconds.
+func servePast(t *testing.T, samples [][3]any) (url string) {
+	devtest.Need(t, "prometheus", "promtool")
+	dir, text := t.TempDir(), ""
+	for _, s := range samples {
+		text += fmt.Sprintf("%s %v %d\n", s[0], s[1], time.Now().Unix()-int64(s[2].(int)))
+	}
+	write(t, filepath.Join(dir, "samples"), text+"# EOF\n")
+	write(t, filepath.Join(dir, "prometheus.yml"), "{}")
+	load := exec.Command("promtool", "tsdb", "create-blocks-from", "openmetrics", "samples", "data")
+	load.Dir = dir
+	if output, err := load.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	// No other test listens on this address, so the port stays free.
+	free, err := net.Listen("tcp", "127.0.84.90:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	free.Close()
+	server := exec.CommandContext(t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data",
+		"--query.lookback-delta=2h", "--web.listen-address="+free.Addr().String())
+	server.Dir = dir
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = server.Wait() })
+	url = "http://" + free.Addr().String()
+	ready := &rollout.Analysis{Comparison: &api.Comparison{Prometheus: url, Query: "1"}}
+	for giveUp := time.Now().Add(time.Minute); analysis.Run(t.Context(), ready, nil).Result != rollout.Good; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatal("Prometheus has not started")
+		}
+	}
+	return url
+}
+
+// The hosts switched half an hour ago. Of their samples, a.1 and b have two since then, once has one, and stale has none.
+func TestARealPrometheusIsAskedOnlyAboutTheWavesHostsSinceTheirSwitch(t *testing.T) {
+	url := servePast(t, [][3]any{
+		{`errors{at="a.1:80"}`, 0, 2}, {`errors{at="a.1:80"}`, 90000, 1},
+		{`errors{at="b:80"}`, 0, 2}, {`errors{at="b:80"}`, 0, 1},
+		{`errors{at="once:80"}`, 0, 2000}, {`errors{at="once:80"}`, 0, 1},
+		{`errors{at="stale:80"}`, 0, 2000},
+		{`errors{at="stale-and-high:80"}`, 900, 2000},
+	})
+	const gauge, rate = `max(errors{at=~"$hosts:80"})`, `sum(rate(errors{at=~"$hosts:80"}[$window]))`
+	for _, c := range []struct {
+		query, hosts string
+		want         rollout.Result
+		late         bool
+	}{
+		{gauge, "a.1 b", rollout.Bad, false},
+		{gauge, "b once", rollout.Good, false},
+		{gauge, "b stale", rollout.Missing, true},
+		{gauge, "stale-and-high", rollout.Missing, true},
+		{gauge, "unknown", rollout.Missing, false},
+		{rate, "b", rollout.Good, false},
+		{rate, "a.1 once", rollout.Bad, false},
+		{rate, "b once", rollout.Missing, true},
+		{rate, "stale", rollout.Missing, true},
+		{rate, "unknown", rollout.Missing, false},
+	} {
+		got := analysis.Run(t.Context(), &rollout.Analysis{
+			Comparison: &api.Comparison{Prometheus: url, Query: c.query, Max: new(1.0)},
+			New:        rollout.Cohort{Hosts: strings.Fields(c.hosts)}, Window: 30 * time.Minute, SinceSwitch: 30 * time.Minute,
+		}, nil)
+		if got.Result != c.want || got.Late != c.late || got.Unanswered {
+			t.Errorf("%s for %s gave %+v", c.query, c.hosts, got)
+		}
+	}
+}

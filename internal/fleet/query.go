@@ -1,0 +1,191 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// A Query is what Prometheus's own parser shows about a comparison.
+type Query struct {
+	// LooksBack is how far into the past it sees, besides $window.
+	LooksBack time.Duration
+	// Unreadable says why it may see further than that. It is empty if it cannot, or if the file states looks_back.
+	Unreadable string
+	UsesWindow bool
+	// ByHosts means that it selects the hosts that it is about. OnlyByBuild means that all of its series are labelled with the build.
+	ByHosts, OnlyByBuild bool
+	// Series are those that it selects by either variable.
+	Series []Series
+
+	// misusesHosts means that a label is compared with $hosts as if that were one name.
+	misusesHosts bool
+}
+
+// A Series is one selector of a query.
+type Series struct {
+	// Selector has the query's variables in it.
+	Selector string
+	// InWindow means that all samples of $window are read. Otherwise it is the latest, however old that is.
+	InWindow bool
+	// NeedsTwoSamples is true under a function such as rate.
+	NeedsTwoSamples bool
+}
+
+// These stand for the variables while a query is parsed.
+const (
+	buildMark, hostsMark = "fleetwave0build0", "fleetwave0hosts0"
+	windowMark           = 987654321 * time.Millisecond
+)
+
+var (
+	promQL = parser.NewParser(parser.Options{EnableExperimentalFunctions: true})
+	unmark = strings.NewReplacer(buildMark, "${build}", hostsMark, "${hosts}")
+	// computedName matches a name with a colon, which Prometheus reserves for recording rules, or one with a duration, as in errors_rate30m.
+	computedName = regexp.MustCompile(`:|(?:[a-z]{3}|_)\d+[smhdw](?:_|$)`)
+)
+
+// ReadQuery also takes a command, which shows nothing, and a query in another dialect.
+func ReadQuery(c *api.Comparison) Query {
+	q := Query{Unreadable: "it is a command", UsesWindow: true}
+	if len(c.Command) == 0 {
+		q = parseQuery(c.Query, c.LooksBackMs == nil)
+	}
+	if c.LooksBackMs != nil {
+		q.LooksBack, q.Unreadable = max(q.LooksBack, Millis(*c.LooksBackMs)), ""
+	}
+	return q
+}
+
+// parseQuery counts offsets only on request. One may fetch a yardstick, such as last week's figure, and then only the file can tell.
+func parseQuery(text string, countOffsets bool) Query {
+	q := Query{UsesWindow: hasVariable(text, "window")}
+	expr, err := promQL.ParseExpr(FillInQuery(text, map[string]string{
+		"build": buildMark, "hosts": hostsMark, "window": model.Duration(windowMark).String(),
+	}))
+	if err != nil {
+		_, problem, _ := strings.Cut(err.Error(), "parse error: ")
+		q.Unreadable = fmt.Sprintf("it is not PromQL (%s)", unmark.Replace(cmp.Or(problem, err.Error())))
+		q.ByHosts = hasVariable(text, "hosts")
+		return q
+	}
+	q.OnlyByBuild = true
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		if selector, ok := node.(*parser.VectorSelector); ok {
+			q.addSelector(selector, readSpan(selector, path), countOffsets)
+		}
+		return nil
+	})
+	return q
+}
+
+// A span is the time over which one selector is read.
+type span struct {
+	ranges, offsets time.Duration // ranges leaves out $window
+	unreadable      string
+	// ofSelector is the selector's own range, or zero, and function is the innermost one around it.
+	ofSelector time.Duration
+	function   string
+	inSubquery bool
+}
+
+func readSpan(selector *parser.VectorSelector, path []parser.Node) (s span) {
+	s.shift(selector.OriginalOffset, selector.OriginalOffsetExpr, selector.Timestamp)
+	for _, node := range path {
+		switch node := node.(type) {
+		case *parser.Call:
+			s.function = node.Func.Name
+		case *parser.MatrixSelector:
+			s.ofSelector = node.Range
+			s.widen(node.Range, node.RangeExpr)
+		case *parser.SubqueryExpr:
+			s.inSubquery = true
+			s.widen(node.Range, node.RangeExpr)
+			s.shift(node.OriginalOffset, node.OriginalOffsetExpr, node.Timestamp)
+		}
+	}
+	if s.inSubquery && s.ofSelector == 0 {
+		s.unreadable = cmp.Or(s.unreadable, "its subquery begins with a sample that may be a whole scrape interval old")
+	}
+	return s
+}
+
+func (s *span) widen(by time.Duration, computed *parser.DurationExpr) {
+	if computed != nil {
+		s.unreadable = "it computes a range"
+	} else if by != windowMark {
+		s.ranges += by
+	}
+}
+
+func (s *span) shift(by time.Duration, computed *parser.DurationExpr, at *int64) {
+	if computed != nil || at != nil || by == windowMark {
+		s.unreadable = "it asks about another time"
+	} else {
+		s.offsets += by
+	}
+}
+
+func (q *Query) addSelector(selector *parser.VectorSelector, s span, countOffsets bool) {
+	byHosts, byBuild := false, false
+	for _, m := range selector.LabelMatchers {
+		if m.Name == model.MetricNameLabel && computedName.MatchString(m.Value) {
+			s.unreadable = m.Value + " may come from a recording rule"
+		}
+		if strings.Contains(m.Value, hostsMark) {
+			byHosts = byHosts || m.Type == labels.MatchRegexp
+			q.misusesHosts = q.misusesHosts || m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual
+		}
+		byBuild = byBuild || strings.Contains(m.Value, buildMark) && (m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp)
+	}
+	if q.LooksBack = max(q.LooksBack, s.ranges); countOffsets {
+		q.LooksBack = max(q.LooksBack, s.ranges+s.offsets)
+	}
+	q.Unreadable = cmp.Or(q.Unreadable, s.unreadable)
+	q.ByHosts, q.OnlyByBuild = q.ByHosts || byHosts, q.OnlyByBuild && byBuild
+
+	// A fixed range is simply waited out.
+	inWindow := s.ofSelector == windowMark
+	if (byHosts || byBuild) && s.offsets == 0 && selector.Timestamp == nil && (inWindow || s.ofSelector == 0) {
+		plain := &parser.VectorSelector{Name: selector.Name, LabelMatchers: selector.LabelMatchers}
+		q.Series = append(q.Series, Series{
+			Selector: unmark.Replace(plain.String()), InWindow: inWindow, NeedsTwoSamples: inWindow && !strings.HasSuffix(s.function, "_over_time"),
+		})
+	}
+}
+
+// MostLookBack is the longest look-back for which a policy's deadline has room. Each wave waits it out, and after a rollback so does the
+// start. A retry may get a second wave, and a quarter of the time is left for the hosts to fetch and to switch.
+func MostLookBack(p *api.Policy) time.Duration {
+	waves := time.Duration(max(len(p.GetWavesPercent()), 2))
+	spare := TimeAllowed(p) - time.Duration(len(p.GetWavesPercent()))*Millis(p.GetBakeMs())
+	return max(0, spare*3/4/(waves+1)).Truncate(time.Second)
+}
+
+// checkEvidence refuses a comparison that could let a wave pass on other hosts' figures, or on those from before its own switched.
+// Entry is how messages name the comparison.
+func checkEvidence(entry string, c *api.Comparison, policy *api.Policy) error {
+	switch q, most := ReadQuery(c), MostLookBack(policy); {
+	case c.Query == "" && len(c.Command) == 0: // CheckService says so.
+	case q.misusesHosts:
+		return fmt.Errorf(`%s.query of %s takes $hosts for one name, but it is a pattern: write host=~"$hosts"`, entry, c.Name)
+	case c.MaxRatio != nil && !q.ByHosts:
+		return fmt.Errorf(`%s.query of %s has a max_ratio, so it must select its hosts, as in host=~"$hosts": `+
+			"$build cannot tell new settings from old ones", entry, c.Name)
+	case q.Unreadable != "":
+		return fmt.Errorf("%s.looks_back is missing from %s, and cannot be read, since %s: "+
+			"say how far it sees into the past besides the bake so far, as in 0s or 5m", entry, c.Name, q.Unreadable)
+	case q.LooksBack > most:
+		return fmt.Errorf("%s looks back for %v, which each wave must wait out, and rollout.deadline has room for %v: "+
+			"use $window, a shorter range or fewer waves", entry, q.LooksBack, most)
+	}
+	return nil
+}
