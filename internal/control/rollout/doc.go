@@ -34,6 +34,7 @@
 // rollout (progress.go). A rollout also has:
 //
 //	waves.go        when a wave opens, and when it is finished; wavehosts.go chooses its hosts
+//	widening.go     when a wave whose only host fails requests takes another
 //	baseline.go     what a last wave is compared with; figures.go measures that
 //	turns.go        which hosts may switch, under max_unavailable
 //	verdict.go      when to roll back, on the grounds in evidence.go and secondhost.go

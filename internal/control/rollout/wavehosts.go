@@ -14,7 +14,7 @@ import (
 // A rule for how they are spread over the fleet belongs in spreadOverRacks. The last wave needs neither: it takes every host.
 //
 // One host can join a wave without chooseWaveHosts. When the build has failed on a single host, finishWave may add one of
-// secondHosts to see whether it fails there too. A rule that must keep hosts out of early waves belongs there as well.
+// secondHosts to see whether it fails there too, or one of hostsToWiden. A rule that must keep hosts out of early waves belongs there as well.
 
 // chooseWaveHosts picks up to n more hosts for an early wave, from those that hold the build. Hosts on which the stable
 // build keeps failing would show nothing about the new one, so they are left for later if there are enough others.

@@ -127,6 +127,23 @@ func (c *comparison) plainlyFails() bool {
 	return c.candidate.leastFailing.from(max(hosts.share, aloneShare)) > 0 && !alwaysFailed
 }
 
+// isInDoubt reports whether the candidate has failed many more of its requests than the control or its own past explain, while none of its
+// hosts is known to work. It goes by all requests so far, so that one report without a failure does not end the doubt.
+func (c *comparison) isInDoubt(fleet *comparison) bool {
+	control := &c.control
+	if control.requests < minControlRequests {
+		control = &fleet.control
+	}
+	share := c.candidate.bad[failed] / max(c.candidate.requests, 1)
+	least, _ := failureShare{requests: c.candidate.requests, failed: c.candidate.bad[failed], latest: share}.bounds()
+	isMany := share >= failingShare && least >= failingShare/2
+	// With few requests the candidate's bound is low, so a service that always fails some is not in doubt by chance.
+	exceedsControl := least >= timesControl*control.bad[failed]/max(control.requests, 1)
+	hasPast, worseThanPast := c.candidate.count(failed, minScore) > 0, c.candidate.count(failed, 1) > 0
+	unexplained := worseThanPast || !hasPast && control.requests >= minControlRequests
+	return isMany && exceedsControl && unexplained && c.census().working == 0
+}
+
 // bothFail reports whether the control fails so many requests that it would hide a candidate which fails many of its own.
 func (c *comparison) bothFail() bool {
 	failing := c.candidate.leastFailing.median()

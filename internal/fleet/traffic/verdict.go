@@ -86,8 +86,14 @@ type Verdict struct {
 	StaysSlow bool
 	// BadByLatency means that slow requests alone make the verdict bad, whatever the failed ones do.
 	BadByLatency bool
-	Evidence     string
+	// Doubts has the places in which the candidate fails many requests and no host serves well on it, unless the verdict is bad.
+	// Each is a region, or WholeFleet.
+	Doubts   []string
+	Evidence string
 }
+
+// WholeFleet stands in the place of a region's name.
+const WholeFleet = ""
 
 func (v Verdict) String() string { return string(v.Result) + ": " + v.Evidence }
 
@@ -202,6 +208,11 @@ func judge(sums []*api.TrafficSum) Verdict {
 			v.Result, v.Evidence = Undecided, cmp.Or(v.Evidence, c.describeFailing())
 		}
 	}
+	for _, c := range places {
+		if c.isInDoubt(fleet) {
+			v.Doubts, v.Result, v.Evidence = append(v.Doubts, c.region), Undecided, cmp.Or(v.Evidence, c.describeFailing())
+		}
+	}
 	if i := slices.IndexFunc(places, (*comparison).bothFail); i >= 0 {
 		v.ControlFails, v.Result, v.Evidence = true, Undecided, cmp.Or(v.Evidence, places[i].describeFailing())
 	}
@@ -219,7 +230,7 @@ func judge(sums []*api.TrafficSum) Verdict {
 		for _, c := range places {
 			switch factor := c.logFactor(m, fleet); {
 			case c.isBad(m, factor):
-				v.Result, v.Controlled, v.Evidence = Bad, c.controlled(m), c.describe(m)
+				v.Result, v.Controlled, v.Doubts, v.Evidence = Bad, c.controlled(m), nil, c.describe(m)
 				return v
 			case factor > math.Log(suspectFactor) && c.candidate.count(m, suspectScore) > 0:
 				v.Result, v.Evidence = Undecided, cmp.Or(v.Evidence, c.describe(m))
