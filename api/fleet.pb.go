@@ -1370,8 +1370,10 @@ type MemberList struct {
 	ForgottenSerials []*SerialRange `protobuf:"bytes,600,rep,name=forgotten_serials,json=forgottenSerials,proto3" json:"forgotten_serials,omitempty"`
 	// How many stores have left this list. One that has left may have had the last mark.
 	StoreRetirements uint32 `protobuf:"varint,740,opt,name=store_retirements,json=storeRetirements,proto3" json:"store_retirements,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The series of releases, such as "0.5", to which the last upgrade was finished. Nodes and commands of earlier ones are refused.
+	LeastSeries   string `protobuf:"bytes,8800,opt,name=least_series,json=leastSeries,proto3" json:"least_series,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberList) Reset() {
@@ -1486,6 +1488,13 @@ func (x *MemberList) GetStoreRetirements() uint32 {
 		return x.StoreRetirements
 	}
 	return 0
+}
+
+func (x *MemberList) GetLeastSeries() string {
+	if x != nil {
+		return x.LeastSeries
+	}
+	return ""
 }
 
 type SerialRange struct {
@@ -7364,7 +7373,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x05value:\x028\x01\"&\n" +
 	"\aSession\x12\x1b\n" +
-	"\tsign_outs\x18\x01 \x01(\rR\bsignOuts\"\x8f\x04\n" +
+	"\tsign_outs\x18\x01 \x01(\rR\bsignOuts\"\xb3\x04\n" +
 	"\n" +
 	"MemberList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
@@ -7378,7 +7387,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0frevoked_serials\x18\x17 \x01(\fR\x0erevokedSerials\x12*\n" +
 	"\x06admins\x18\x18 \x03(\v2\x12.fleetwave.v1.NodeR\x06admins\x12G\n" +
 	"\x11forgotten_serials\x18\xd8\x04 \x03(\v2\x19.fleetwave.v1.SerialRangeR\x10forgottenSerials\x12,\n" +
-	"\x11store_retirements\x18\xe4\x05 \x01(\rR\x10storeRetirements\"7\n" +
+	"\x11store_retirements\x18\xe4\x05 \x01(\rR\x10storeRetirements\x12\"\n" +
+	"\fleast_series\x18\xe0D \x01(\tR\vleastSeries\"7\n" +
 	"\vSerialRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\xf4\x01\n" +

@@ -86,6 +86,8 @@ const (
 	Fact_KIND_PROCESSOR          Fact_Kind = 30
 	Fact_KIND_AGENT_VERSION      Fact_Kind = 31
 	Fact_KIND_SUPERVISOR_VERSION Fact_Kind = 32
+	// The subject says what must be done on the host before an upgrade can be finished.
+	Fact_KIND_LEFT_TO_UPGRADE Fact_Kind = 8800
 	// Only relays say this: several agents use this host's identity at once. The subject is its name, a colon, and their machines.
 	Fact_KIND_CLONED Fact_Kind = 600
 )
@@ -123,6 +125,7 @@ var (
 		30:   "KIND_PROCESSOR",
 		31:   "KIND_AGENT_VERSION",
 		32:   "KIND_SUPERVISOR_VERSION",
+		8800: "KIND_LEFT_TO_UPGRADE",
 		600:  "KIND_CLONED",
 	}
 	Fact_Kind_value = map[string]int32{
@@ -156,6 +159,7 @@ var (
 		"KIND_PROCESSOR":            30,
 		"KIND_AGENT_VERSION":        31,
 		"KIND_SUPERVISOR_VERSION":   32,
+		"KIND_LEFT_TO_UPGRADE":      8800,
 		"KIND_CLONED":               600,
 	}
 )
@@ -2384,7 +2388,9 @@ type Inventory struct {
 	// The store has yet to list its remote bucket since it started, so it may have builds that it does not name.
 	Incomplete bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// How many builds it lacks that another store has, apart from new ones that are on their way.
-	Behind        uint32 `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind uint32 `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"`
+	// Its disk has no room for several more of the largest build, so services should give up those that they can do without.
+	ShortOfRoom   bool `protobuf:"varint,8800,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2461,6 +2467,13 @@ func (x *Inventory) GetBehind() uint32 {
 	return 0
 }
 
+func (x *Inventory) GetShortOfRoom() bool {
+	if x != nil {
+		return x.ShortOfRoom
+	}
+	return false
+}
+
 var File_link_proto protoreflect.FileDescriptor
 
 const file_link_proto_rawDesc = "" +
@@ -2503,11 +2516,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\x94\x06\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xaf\x06\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xae\x05\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xc9\x05\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2540,7 +2553,8 @@ const file_link_proto_rawDesc = "" +
 	"\x13KIND_FAILED_TO_STOP\x10\xa5?\x12\x12\n" +
 	"\x0eKIND_PROCESSOR\x10\x1e\x12\x16\n" +
 	"\x12KIND_AGENT_VERSION\x10\x1f\x12\x1b\n" +
-	"\x17KIND_SUPERVISOR_VERSION\x10 \x12\x10\n" +
+	"\x17KIND_SUPERVISOR_VERSION\x10 \x12\x19\n" +
+	"\x14KIND_LEFT_TO_UPGRADE\x10\xe0D\x12\x10\n" +
 	"\vKIND_CLONED\x10\xd8\x04\"\x8a\x01\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x128\n" +
@@ -2691,7 +2705,7 @@ const file_link_proto_rawDesc = "" +
 	"\x05stage\x18\x02 \x01(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\tcontender\x18\x03 \x01(\bR\tcontender\x12\x12\n" +
 	"\x04base\x18\x04 \x01(\bR\x04base\x12\x12\n" +
-	"\x04held\x18\x05 \x01(\bR\x04held\"\xc6\x01\n" +
+	"\x04held\x18\x05 \x01(\bR\x04held\"\xeb\x01\n" +
 	"\tInventory\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06builds\x121\n" +
 	"\tforgotten\x18\x02 \x03(\v2\x13.fleetwave.v1.BuildR\tforgotten\x12\x1c\n" +
@@ -2700,7 +2714,8 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x16\n" +
-	"\x06behind\x18\x06 \x01(\rR\x06behindB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\x06behind\x18\x06 \x01(\rR\x06behind\x12#\n" +
+	"\rshort_of_room\x18\xe0D \x01(\bR\vshortOfRoomB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_link_proto_rawDescOnce sync.Once

@@ -70,7 +70,7 @@ func (x SettingsChange_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SettingsChange_State.Descriptor instead.
 func (SettingsChange_State) EnumDescriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19, 0}
+	return file_log_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // A decision or an order. With no kind, it only carries the fleet's clock forward.
@@ -147,6 +147,7 @@ type Command struct {
 	//	*Command_ExtendPermits
 	//	*Command_GrantLongPermits
 	//	*Command_RaiseVersion
+	//	*Command_FinishUpgrade
 	//	*Command_ApplyService
 	//	*Command_DeleteService
 	//	*Command_Freeze
@@ -159,6 +160,7 @@ type Command struct {
 	//	*Command_RegisterBuild
 	//	*Command_BuildStored
 	//	*Command_RecoverBuild
+	//	*Command_GiveUpBuilds
 	//	*Command_ObserveCommits
 	//	*Command_FinishCommit
 	//	*Command_PrefetchNext
@@ -583,6 +585,15 @@ func (x *Command) GetRaiseVersion() uint32 {
 	return 0
 }
 
+func (x *Command) GetFinishUpgrade() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FinishUpgrade); ok {
+			return x.FinishUpgrade
+		}
+	}
+	return ""
+}
+
 func (x *Command) GetApplyService() *Service {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ApplyService); ok {
@@ -686,6 +697,15 @@ func (x *Command) GetRecoverBuild() *Build {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_RecoverBuild); ok {
 			return x.RecoverBuild
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetGiveUpBuilds() *GiveUpBuilds {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_GiveUpBuilds); ok {
+			return x.GiveUpBuilds
 		}
 	}
 	return nil
@@ -1120,6 +1140,11 @@ type Command_RaiseVersion struct {
 	RaiseVersion uint32 `protobuf:"varint,500,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
 }
 
+type Command_FinishUpgrade struct {
+	// Raises the member list's least_series to this.
+	FinishUpgrade string `protobuf:"bytes,8800,opt,name=finish_upgrade,json=finishUpgrade,proto3,oneof"`
+}
+
 type Command_ApplyService struct {
 	ApplyService *Service `protobuf:"bytes,20,opt,name=apply_service,json=applyService,proto3,oneof"`
 }
@@ -1168,6 +1193,10 @@ type Command_BuildStored struct {
 type Command_RecoverBuild struct {
 	// One of Inventory.forgotten.
 	RecoverBuild *Build `protobuf:"bytes,37,opt,name=recover_build,json=recoverBuild,proto3,oneof"`
+}
+
+type Command_GiveUpBuilds struct {
+	GiveUpBuilds *GiveUpBuilds `protobuf:"bytes,8801,opt,name=give_up_builds,json=giveUpBuilds,proto3,oneof"`
 }
 
 type Command_ObserveCommits struct {
@@ -1371,6 +1400,8 @@ func (*Command_GrantLongPermits) isCommand_Kind() {}
 
 func (*Command_RaiseVersion) isCommand_Kind() {}
 
+func (*Command_FinishUpgrade) isCommand_Kind() {}
+
 func (*Command_ApplyService) isCommand_Kind() {}
 
 func (*Command_DeleteService) isCommand_Kind() {}
@@ -1394,6 +1425,8 @@ func (*Command_RegisterBuild) isCommand_Kind() {}
 func (*Command_BuildStored) isCommand_Kind() {}
 
 func (*Command_RecoverBuild) isCommand_Kind() {}
+
+func (*Command_GiveUpBuilds) isCommand_Kind() {}
 
 func (*Command_ObserveCommits) isCommand_Kind() {}
 
@@ -1988,6 +2021,52 @@ func (x *StoresAway) GetSinceMs() map[string]int64 {
 	return nil
 }
 
+// Makes room in the stores, by forgetting the service's builds that nothing needs and that builders can make again.
+type GiveUpBuilds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that operators have uploaded go too.
+	LastResort    bool `protobuf:"varint,1,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GiveUpBuilds) Reset() {
+	*x = GiveUpBuilds{}
+	mi := &file_log_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GiveUpBuilds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GiveUpBuilds) ProtoMessage() {}
+
+func (x *GiveUpBuilds) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GiveUpBuilds.ProtoReflect.Descriptor instead.
+func (*GiveUpBuilds) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GiveUpBuilds) GetLastResort() bool {
+	if x != nil {
+		return x.LastResort
+	}
+	return false
+}
+
 // The train's choice of a commit.
 type Pick struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2002,7 +2081,7 @@ type Pick struct {
 
 func (x *Pick) Reset() {
 	*x = Pick{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2093,7 @@ func (x *Pick) String() string {
 func (*Pick) ProtoMessage() {}
 
 func (x *Pick) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2106,7 @@ func (x *Pick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pick.ProtoReflect.Descriptor instead.
 func (*Pick) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pick) GetSeq() uint64 {
@@ -2076,7 +2155,7 @@ type OpenWave struct {
 
 func (x *OpenWave) Reset() {
 	*x = OpenWave{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2167,7 @@ func (x *OpenWave) String() string {
 func (*OpenWave) ProtoMessage() {}
 
 func (x *OpenWave) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2180,7 @@ func (x *OpenWave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenWave.ProtoReflect.Descriptor instead.
 func (*OpenWave) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OpenWave) GetRollout() string {
@@ -2158,7 +2237,7 @@ type ReachWave struct {
 
 func (x *ReachWave) Reset() {
 	*x = ReachWave{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2249,7 @@ func (x *ReachWave) String() string {
 func (*ReachWave) ProtoMessage() {}
 
 func (x *ReachWave) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2262,7 @@ func (x *ReachWave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachWave.ProtoReflect.Descriptor instead.
 func (*ReachWave) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReachWave) GetRollout() string {
@@ -2222,7 +2301,7 @@ type Succeed struct {
 
 func (x *Succeed) Reset() {
 	*x = Succeed{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2313,7 @@ func (x *Succeed) String() string {
 func (*Succeed) ProtoMessage() {}
 
 func (x *Succeed) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2326,7 @@ func (x *Succeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succeed.ProtoReflect.Descriptor instead.
 func (*Succeed) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Succeed) GetRollout() string {
@@ -2296,7 +2375,7 @@ type NameOldRelease struct {
 
 func (x *NameOldRelease) Reset() {
 	*x = NameOldRelease{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2387,7 @@ func (x *NameOldRelease) String() string {
 func (*NameOldRelease) ProtoMessage() {}
 
 func (x *NameOldRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2400,7 @@ func (x *NameOldRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameOldRelease.ProtoReflect.Descriptor instead.
 func (*NameOldRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NameOldRelease) GetStage() uint32 {
@@ -2357,7 +2436,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2448,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2461,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fail) GetRollout() string {
@@ -2453,7 +2532,7 @@ type SettleEnding struct {
 
 func (x *SettleEnding) Reset() {
 	*x = SettleEnding{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2544,7 @@ func (x *SettleEnding) String() string {
 func (*SettleEnding) ProtoMessage() {}
 
 func (x *SettleEnding) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2557,7 @@ func (x *SettleEnding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleEnding.ProtoReflect.Descriptor instead.
 func (*SettleEnding) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SettleEnding) GetRollout() string {
@@ -2507,7 +2586,7 @@ type GroupCanaries struct {
 
 func (x *GroupCanaries) Reset() {
 	*x = GroupCanaries{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2598,7 @@ func (x *GroupCanaries) String() string {
 func (*GroupCanaries) ProtoMessage() {}
 
 func (x *GroupCanaries) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2611,7 @@ func (x *GroupCanaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCanaries.ProtoReflect.Descriptor instead.
 func (*GroupCanaries) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupCanaries) GetGroups() [][]byte {
@@ -2561,7 +2640,7 @@ type StartCanaryRound struct {
 
 func (x *StartCanaryRound) Reset() {
 	*x = StartCanaryRound{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2652,7 @@ func (x *StartCanaryRound) String() string {
 func (*StartCanaryRound) ProtoMessage() {}
 
 func (x *StartCanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2665,7 @@ func (x *StartCanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCanaryRound.ProtoReflect.Descriptor instead.
 func (*StartCanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StartCanaryRound) GetSides() []*StartCanaryRound_Side {
@@ -2616,7 +2695,7 @@ type EndCanaryRound struct {
 
 func (x *EndCanaryRound) Reset() {
 	*x = EndCanaryRound{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2707,7 @@ func (x *EndCanaryRound) String() string {
 func (*EndCanaryRound) ProtoMessage() {}
 
 func (x *EndCanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2720,7 @@ func (x *EndCanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCanaryRound.ProtoReflect.Descriptor instead.
 func (*EndCanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EndCanaryRound) GetRun() string {
@@ -2677,7 +2756,7 @@ type CanaryRound struct {
 
 func (x *CanaryRound) Reset() {
 	*x = CanaryRound{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2768,7 @@ func (x *CanaryRound) String() string {
 func (*CanaryRound) ProtoMessage() {}
 
 func (x *CanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2781,7 @@ func (x *CanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRound.ProtoReflect.Descriptor instead.
 func (*CanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CanaryRound) GetSides() []*CanaryRound_Side {
@@ -2738,7 +2817,7 @@ type CanaryGroup struct {
 
 func (x *CanaryGroup) Reset() {
 	*x = CanaryGroup{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2829,7 @@ func (x *CanaryGroup) String() string {
 func (*CanaryGroup) ProtoMessage() {}
 
 func (x *CanaryGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2842,7 @@ func (x *CanaryGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryGroup.ProtoReflect.Descriptor instead.
 func (*CanaryGroup) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CanaryGroup) GetHosts() []byte {
@@ -2836,7 +2915,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2927,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2940,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SettingsChange) GetRevision() uint32 {
@@ -3003,7 +3082,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3094,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3107,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Snapshot) GetFormat() uint32 {
@@ -3356,7 +3435,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3447,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3460,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ServiceRecord) GetStopFirstThrough() uint64 {
@@ -3871,7 +3950,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +3962,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +3975,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Loss) GetKnownEpoch() uint64 {
@@ -3945,7 +4024,7 @@ type AgedRelease struct {
 
 func (x *AgedRelease) Reset() {
 	*x = AgedRelease{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3957,7 +4036,7 @@ func (x *AgedRelease) String() string {
 func (*AgedRelease) ProtoMessage() {}
 
 func (x *AgedRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3970,7 +4049,7 @@ func (x *AgedRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgedRelease.ProtoReflect.Descriptor instead.
 func (*AgedRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AgedRelease) GetRelease() *Release {
@@ -4009,7 +4088,7 @@ type ForgeRecord struct {
 
 func (x *ForgeRecord) Reset() {
 	*x = ForgeRecord{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4021,7 +4100,7 @@ func (x *ForgeRecord) String() string {
 func (*ForgeRecord) ProtoMessage() {}
 
 func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4034,7 +4113,7 @@ func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeRecord.ProtoReflect.Descriptor instead.
 func (*ForgeRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ForgeRecord) GetSinceIndex() uint64 {
@@ -4104,7 +4183,7 @@ type ForgeReport struct {
 
 func (x *ForgeReport) Reset() {
 	*x = ForgeReport{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4195,7 @@ func (x *ForgeReport) String() string {
 func (*ForgeReport) ProtoMessage() {}
 
 func (x *ForgeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4208,7 @@ func (x *ForgeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeReport.ProtoReflect.Descriptor instead.
 func (*ForgeReport) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ForgeReport) GetSinceIndex() uint64 {
@@ -4187,7 +4266,7 @@ type StageRecord struct {
 
 func (x *StageRecord) Reset() {
 	*x = StageRecord{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4278,7 @@ func (x *StageRecord) String() string {
 func (*StageRecord) ProtoMessage() {}
 
 func (x *StageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4291,7 @@ func (x *StageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRecord.ProtoReflect.Descriptor instead.
 func (*StageRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StageRecord) GetHosts() []byte {
@@ -4284,7 +4363,7 @@ type WaitingRelease struct {
 
 func (x *WaitingRelease) Reset() {
 	*x = WaitingRelease{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4296,7 +4375,7 @@ func (x *WaitingRelease) String() string {
 func (*WaitingRelease) ProtoMessage() {}
 
 func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4309,7 +4388,7 @@ func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRelease.ProtoReflect.Descriptor instead.
 func (*WaitingRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WaitingRelease) GetRelease() *Release {
@@ -4372,7 +4451,7 @@ type EnterStage struct {
 
 func (x *EnterStage) Reset() {
 	*x = EnterStage{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4384,7 +4463,7 @@ func (x *EnterStage) String() string {
 func (*EnterStage) ProtoMessage() {}
 
 func (x *EnterStage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4397,7 +4476,7 @@ func (x *EnterStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterStage.ProtoReflect.Descriptor instead.
 func (*EnterStage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EnterStage) GetStage() uint32 {
@@ -4426,7 +4505,7 @@ type Rotate struct {
 
 func (x *Rotate) Reset() {
 	*x = Rotate{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4438,7 +4517,7 @@ func (x *Rotate) String() string {
 func (*Rotate) ProtoMessage() {}
 
 func (x *Rotate) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4451,7 +4530,7 @@ func (x *Rotate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rotate.ProtoReflect.Descriptor instead.
 func (*Rotate) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Rotate) GetStage() uint32 {
@@ -4484,7 +4563,7 @@ type Turns struct {
 
 func (x *Turns) Reset() {
 	*x = Turns{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4496,7 +4575,7 @@ func (x *Turns) String() string {
 func (*Turns) ProtoMessage() {}
 
 func (x *Turns) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4509,7 +4588,7 @@ func (x *Turns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turns.ProtoReflect.Descriptor instead.
 func (*Turns) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Turns) GetWaiting() []byte {
@@ -4566,7 +4645,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4578,7 +4657,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4591,7 +4670,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Recall) GetRollout() string {
@@ -4659,7 +4738,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4671,7 +4750,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4684,7 +4763,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Notice) GetId() string {
@@ -4786,7 +4865,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4798,7 +4877,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +4890,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Bar) GetBuild() string {
@@ -4914,7 +4993,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4926,7 +5005,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4939,7 +5018,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -5085,7 +5164,7 @@ type KeyRecords struct {
 
 func (x *KeyRecords) Reset() {
 	*x = KeyRecords{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5097,7 +5176,7 @@ func (x *KeyRecords) String() string {
 func (*KeyRecords) ProtoMessage() {}
 
 func (x *KeyRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5110,7 +5189,7 @@ func (x *KeyRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecords.ProtoReflect.Descriptor instead.
 func (*KeyRecords) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeyRecords) GetLastSerial() uint64 {
@@ -5158,7 +5237,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5170,7 +5249,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5183,7 +5262,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FileChange) GetKey() uint32 {
@@ -5225,7 +5304,7 @@ type BeginRound struct {
 
 func (x *BeginRound) Reset() {
 	*x = BeginRound{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5237,7 +5316,7 @@ func (x *BeginRound) String() string {
 func (*BeginRound) ProtoMessage() {}
 
 func (x *BeginRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5250,7 +5329,7 @@ func (x *BeginRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRound.ProtoReflect.Descriptor instead.
 func (*BeginRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BeginRound) GetCommit() string {
@@ -5280,7 +5359,7 @@ type DroppedHold struct {
 
 func (x *DroppedHold) Reset() {
 	*x = DroppedHold{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5292,7 +5371,7 @@ func (x *DroppedHold) String() string {
 func (*DroppedHold) ProtoMessage() {}
 
 func (x *DroppedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5305,7 +5384,7 @@ func (x *DroppedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedHold.ProtoReflect.Descriptor instead.
 func (*DroppedHold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DroppedHold) GetCommit() *Commit {
@@ -5333,7 +5412,7 @@ type BadFindings struct {
 
 func (x *BadFindings) Reset() {
 	*x = BadFindings{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5345,7 +5424,7 @@ func (x *BadFindings) String() string {
 func (*BadFindings) ProtoMessage() {}
 
 func (x *BadFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5358,7 +5437,7 @@ func (x *BadFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadFindings.ProtoReflect.Descriptor instead.
 func (*BadFindings) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BadFindings) GetRollout() string {
@@ -5392,7 +5471,7 @@ type Baseline struct {
 
 func (x *Baseline) Reset() {
 	*x = Baseline{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5404,7 +5483,7 @@ func (x *Baseline) String() string {
 func (*Baseline) ProtoMessage() {}
 
 func (x *Baseline) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5417,7 +5496,7 @@ func (x *Baseline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Baseline.ProtoReflect.Descriptor instead.
 func (*Baseline) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Baseline) GetStage() uint32 {
@@ -5472,7 +5551,7 @@ type Figure struct {
 
 func (x *Figure) Reset() {
 	*x = Figure{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5484,7 +5563,7 @@ func (x *Figure) String() string {
 func (*Figure) ProtoMessage() {}
 
 func (x *Figure) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5497,7 +5576,7 @@ func (x *Figure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Figure.ProtoReflect.Descriptor instead.
 func (*Figure) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Figure) GetQuery() string {
@@ -5539,7 +5618,7 @@ type EarlyWaves struct {
 
 func (x *EarlyWaves) Reset() {
 	*x = EarlyWaves{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5551,7 +5630,7 @@ func (x *EarlyWaves) String() string {
 func (*EarlyWaves) ProtoMessage() {}
 
 func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5564,7 +5643,7 @@ func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlyWaves.ProtoReflect.Descriptor instead.
 func (*EarlyWaves) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EarlyWaves) GetBuild() string {
@@ -5595,7 +5674,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5607,7 +5686,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5620,7 +5699,7 @@ func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*StartCanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15, 0}
+	return file_log_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *StartCanaryRound_Side) GetCommit() string {
@@ -5667,7 +5746,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5679,7 +5758,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5692,7 +5771,7 @@ func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*EndCanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16, 0}
+	return file_log_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *EndCanaryRound_Side) GetResult() CanaryRun_Result {
@@ -5759,7 +5838,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5771,7 +5850,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5784,7 +5863,7 @@ func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*CanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17, 0}
+	return file_log_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *CanaryRound_Side) GetRun() *CanaryRun {
@@ -5826,7 +5905,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x80'\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xef'\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -5880,7 +5959,8 @@ const file_log_proto_rawDesc = "" +
 	"retireKeys\x12'\n" +
 	"\x0eextend_permits\x18> \x01(\bH\x00R\rextendPermits\x12/\n" +
 	"\x12grant_long_permits\x18\x80\x05 \x01(\bH\x00R\x10grantLongPermits\x12&\n" +
-	"\rraise_version\x18\xf4\x03 \x01(\rH\x00R\fraiseVersion\x12<\n" +
+	"\rraise_version\x18\xf4\x03 \x01(\rH\x00R\fraiseVersion\x12(\n" +
+	"\x0efinish_upgrade\x18\xe0D \x01(\tH\x00R\rfinishUpgrade\x12<\n" +
 	"\rapply_service\x18\x14 \x01(\v2\x15.fleetwave.v1.ServiceH\x00R\fapplyService\x12C\n" +
 	"\x0edelete_service\x18\x15 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\rdeleteService\x124\n" +
 	"\x06freeze\x18\x16 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\x06freeze\x120\n" +
@@ -5893,7 +5973,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06rotate\x18\xed@ \x01(\v2\x14.fleetwave.v1.RotateH\x00R\x06rotate\x12K\n" +
 	"\x0eregister_build\x18\x1e \x01(\v2\".fleetwave.v1.RegisterBuildRequestH\x00R\rregisterBuild\x12>\n" +
 	"\fbuild_stored\x18\x1f \x01(\v2\x19.fleetwave.v1.BuildStoredH\x00R\vbuildStored\x12:\n" +
-	"\rrecover_build\x18% \x01(\v2\x13.fleetwave.v1.BuildH\x00R\frecoverBuild\x12N\n" +
+	"\rrecover_build\x18% \x01(\v2\x13.fleetwave.v1.BuildH\x00R\frecoverBuild\x12C\n" +
+	"\x0egive_up_builds\x18\xe1D \x01(\v2\x1a.fleetwave.v1.GiveUpBuildsH\x00R\fgiveUpBuilds\x12N\n" +
 	"\x0fobserve_commits\x18  \x01(\v2#.fleetwave.v1.ObserveCommitsRequestH\x00R\x0eobserveCommits\x12H\n" +
 	"\rfinish_commit\x18! \x01(\v2!.fleetwave.v1.FinishCommitRequestH\x00R\ffinishCommit\x129\n" +
 	"\rprefetch_next\x18\" \x01(\v2\x12.fleetwave.v1.PickH\x00R\fprefetchNext\x12,\n" +
@@ -5998,7 +6079,10 @@ const file_log_proto_rawDesc = "" +
 	"\bsince_ms\x18\x01 \x03(\v2%.fleetwave.v1.StoresAway.SinceMsEntryR\asinceMs\x1a:\n" +
 	"\fSinceMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"m\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"/\n" +
+	"\fGiveUpBuilds\x12\x1f\n" +
+	"\vlast_resort\x18\x01 \x01(\bR\n" +
+	"lastResort\"m\n" +
 	"\x04Pick\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\abecause\x18\x02 \x01(\tR\abecause\x12#\n" +
@@ -6381,7 +6465,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -6391,257 +6475,259 @@ var file_log_proto_goTypes = []any{
 	(*Token)(nil),                   // 5: fleetwave.v1.Token
 	(*BuildStored)(nil),             // 6: fleetwave.v1.BuildStored
 	(*StoresAway)(nil),              // 7: fleetwave.v1.StoresAway
-	(*Pick)(nil),                    // 8: fleetwave.v1.Pick
-	(*OpenWave)(nil),                // 9: fleetwave.v1.OpenWave
-	(*ReachWave)(nil),               // 10: fleetwave.v1.ReachWave
-	(*Succeed)(nil),                 // 11: fleetwave.v1.Succeed
-	(*NameOldRelease)(nil),          // 12: fleetwave.v1.NameOldRelease
-	(*Fail)(nil),                    // 13: fleetwave.v1.Fail
-	(*SettleEnding)(nil),            // 14: fleetwave.v1.SettleEnding
-	(*GroupCanaries)(nil),           // 15: fleetwave.v1.GroupCanaries
-	(*StartCanaryRound)(nil),        // 16: fleetwave.v1.StartCanaryRound
-	(*EndCanaryRound)(nil),          // 17: fleetwave.v1.EndCanaryRound
-	(*CanaryRound)(nil),             // 18: fleetwave.v1.CanaryRound
-	(*CanaryGroup)(nil),             // 19: fleetwave.v1.CanaryGroup
-	(*SettingsChange)(nil),          // 20: fleetwave.v1.SettingsChange
-	(*Snapshot)(nil),                // 21: fleetwave.v1.Snapshot
-	(*ServiceRecord)(nil),           // 22: fleetwave.v1.ServiceRecord
-	(*Loss)(nil),                    // 23: fleetwave.v1.Loss
-	(*AgedRelease)(nil),             // 24: fleetwave.v1.AgedRelease
-	(*ForgeRecord)(nil),             // 25: fleetwave.v1.ForgeRecord
-	(*ForgeReport)(nil),             // 26: fleetwave.v1.ForgeReport
-	(*StageRecord)(nil),             // 27: fleetwave.v1.StageRecord
-	(*WaitingRelease)(nil),          // 28: fleetwave.v1.WaitingRelease
-	(*EnterStage)(nil),              // 29: fleetwave.v1.EnterStage
-	(*Rotate)(nil),                  // 30: fleetwave.v1.Rotate
-	(*Turns)(nil),                   // 31: fleetwave.v1.Turns
-	(*Recall)(nil),                  // 32: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 33: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 34: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 35: fleetwave.v1.OrderReceipt
-	(*KeyRecords)(nil),              // 36: fleetwave.v1.KeyRecords
-	(*FileChange)(nil),              // 37: fleetwave.v1.FileChange
-	(*BeginRound)(nil),              // 38: fleetwave.v1.BeginRound
-	(*DroppedHold)(nil),             // 39: fleetwave.v1.DroppedHold
-	(*BadFindings)(nil),             // 40: fleetwave.v1.BadFindings
-	(*Baseline)(nil),                // 41: fleetwave.v1.Baseline
-	(*Figure)(nil),                  // 42: fleetwave.v1.Figure
-	(*EarlyWaves)(nil),              // 43: fleetwave.v1.EarlyWaves
-	nil,                             // 44: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 45: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 46: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 47: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 48: fleetwave.v1.CanaryRound.Side
-	nil,                             // 49: fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	nil,                             // 50: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 51: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 52: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 53: fleetwave.v1.Node
-	(*Goal)(nil),                    // 54: fleetwave.v1.Goal
-	(*MemberList)(nil),              // 55: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 56: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 57: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 58: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 59: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 60: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 61: fleetwave.v1.Keys
-	(*Service)(nil),                 // 62: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 63: fleetwave.v1.ServiceOrder
-	(*KeepRequest)(nil),             // 64: fleetwave.v1.KeepRequest
-	(*Secret)(nil),                  // 65: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 66: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 67: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 68: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 69: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 70: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 71: fleetwave.v1.RebuildRequest
-	(*CommitOrder)(nil),             // 72: fleetwave.v1.CommitOrder
-	(*PublishRequest)(nil),          // 73: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 74: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 75: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 76: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 77: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 78: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 79: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 80: fleetwave.v1.Done
-	(Role)(0),                       // 81: fleetwave.v1.Role
-	(*Selector)(nil),                // 82: fleetwave.v1.Selector
-	(Cause)(0),                      // 83: fleetwave.v1.Cause
-	(*Run)(nil),                     // 84: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 85: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 86: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 87: fleetwave.v1.Access
-	(*Release)(nil),                 // 88: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 89: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 90: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 91: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 92: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 93: fleetwave.v1.Incident
-	(*Proposal)(nil),                // 94: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 95: fleetwave.v1.Source
-	(*ApplyServiceResponse)(nil),    // 96: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 97: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 98: fleetwave.v1.CanaryRun.Result
+	(*GiveUpBuilds)(nil),            // 8: fleetwave.v1.GiveUpBuilds
+	(*Pick)(nil),                    // 9: fleetwave.v1.Pick
+	(*OpenWave)(nil),                // 10: fleetwave.v1.OpenWave
+	(*ReachWave)(nil),               // 11: fleetwave.v1.ReachWave
+	(*Succeed)(nil),                 // 12: fleetwave.v1.Succeed
+	(*NameOldRelease)(nil),          // 13: fleetwave.v1.NameOldRelease
+	(*Fail)(nil),                    // 14: fleetwave.v1.Fail
+	(*SettleEnding)(nil),            // 15: fleetwave.v1.SettleEnding
+	(*GroupCanaries)(nil),           // 16: fleetwave.v1.GroupCanaries
+	(*StartCanaryRound)(nil),        // 17: fleetwave.v1.StartCanaryRound
+	(*EndCanaryRound)(nil),          // 18: fleetwave.v1.EndCanaryRound
+	(*CanaryRound)(nil),             // 19: fleetwave.v1.CanaryRound
+	(*CanaryGroup)(nil),             // 20: fleetwave.v1.CanaryGroup
+	(*SettingsChange)(nil),          // 21: fleetwave.v1.SettingsChange
+	(*Snapshot)(nil),                // 22: fleetwave.v1.Snapshot
+	(*ServiceRecord)(nil),           // 23: fleetwave.v1.ServiceRecord
+	(*Loss)(nil),                    // 24: fleetwave.v1.Loss
+	(*AgedRelease)(nil),             // 25: fleetwave.v1.AgedRelease
+	(*ForgeRecord)(nil),             // 26: fleetwave.v1.ForgeRecord
+	(*ForgeReport)(nil),             // 27: fleetwave.v1.ForgeReport
+	(*StageRecord)(nil),             // 28: fleetwave.v1.StageRecord
+	(*WaitingRelease)(nil),          // 29: fleetwave.v1.WaitingRelease
+	(*EnterStage)(nil),              // 30: fleetwave.v1.EnterStage
+	(*Rotate)(nil),                  // 31: fleetwave.v1.Rotate
+	(*Turns)(nil),                   // 32: fleetwave.v1.Turns
+	(*Recall)(nil),                  // 33: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 34: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 35: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 36: fleetwave.v1.OrderReceipt
+	(*KeyRecords)(nil),              // 37: fleetwave.v1.KeyRecords
+	(*FileChange)(nil),              // 38: fleetwave.v1.FileChange
+	(*BeginRound)(nil),              // 39: fleetwave.v1.BeginRound
+	(*DroppedHold)(nil),             // 40: fleetwave.v1.DroppedHold
+	(*BadFindings)(nil),             // 41: fleetwave.v1.BadFindings
+	(*Baseline)(nil),                // 42: fleetwave.v1.Baseline
+	(*Figure)(nil),                  // 43: fleetwave.v1.Figure
+	(*EarlyWaves)(nil),              // 44: fleetwave.v1.EarlyWaves
+	nil,                             // 45: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 46: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 47: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 48: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 49: fleetwave.v1.CanaryRound.Side
+	nil,                             // 50: fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	nil,                             // 51: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 52: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 53: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 54: fleetwave.v1.Node
+	(*Goal)(nil),                    // 55: fleetwave.v1.Goal
+	(*MemberList)(nil),              // 56: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 57: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 58: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 59: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 60: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 61: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 62: fleetwave.v1.Keys
+	(*Service)(nil),                 // 63: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 64: fleetwave.v1.ServiceOrder
+	(*KeepRequest)(nil),             // 65: fleetwave.v1.KeepRequest
+	(*Secret)(nil),                  // 66: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 67: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 68: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 69: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 70: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 71: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 72: fleetwave.v1.RebuildRequest
+	(*CommitOrder)(nil),             // 73: fleetwave.v1.CommitOrder
+	(*PublishRequest)(nil),          // 74: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 75: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 76: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 77: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 78: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 79: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 80: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 81: fleetwave.v1.Done
+	(Role)(0),                       // 82: fleetwave.v1.Role
+	(*Selector)(nil),                // 83: fleetwave.v1.Selector
+	(Cause)(0),                      // 84: fleetwave.v1.Cause
+	(*Run)(nil),                     // 85: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 86: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 87: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 88: fleetwave.v1.Access
+	(*Release)(nil),                 // 89: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 90: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 91: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 92: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 93: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 94: fleetwave.v1.Incident
+	(*Proposal)(nil),                // 95: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 96: fleetwave.v1.Source
+	(*ApplyServiceResponse)(nil),    // 97: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 98: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 99: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	51,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	51,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	52,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	53,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	52,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	52,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	53,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	54,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
-	35,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
-	54,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	36,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
+	55,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
 	2,   // 7: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	55,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	56,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 9: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	53,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	53,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	56,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	54,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	54,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	57,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 13: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	57,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	58,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	59,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	60,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	61,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	62,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	63,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	63,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	63,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	64,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	65,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	66,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	30,  // 26: fleetwave.v1.Command.rotate:type_name -> fleetwave.v1.Rotate
-	67,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	58,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	59,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	60,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	61,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	62,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	63,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	64,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	64,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	64,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	65,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	66,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	67,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	31,  // 26: fleetwave.v1.Command.rotate:type_name -> fleetwave.v1.Rotate
+	68,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 28: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	68,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	69,  // 30: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	70,  // 31: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	8,   // 32: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
-	8,   // 33: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	71,  // 34: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	72,  // 35: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
-	72,  // 36: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
-	72,  // 37: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
-	38,  // 38: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	73,  // 39: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	13,  // 40: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	74,  // 41: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	26,  // 42: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	75,  // 43: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	9,   // 44: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	10,  // 45: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	11,  // 46: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	14,  // 47: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	13,  // 48: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	76,  // 49: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	77,  // 50: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	78,  // 51: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	15,  // 52: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	16,  // 53: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	17,  // 54: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	32,  // 55: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	53,  // 56: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	79,  // 57: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	29,  // 58: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	80,  // 59: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	80,  // 60: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	40,  // 61: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
-	12,  // 62: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	53,  // 63: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	55,  // 64: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 65: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	53,  // 66: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	81,  // 67: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	51,  // 68: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	82,  // 69: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	44,  // 70: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	51,  // 71: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	41,  // 72: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
-	45,  // 73: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	83,  // 74: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	46,  // 75: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	47,  // 76: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	16,  // 77: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	48,  // 78: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	51,  // 79: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	51,  // 80: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	84,  // 81: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	85,  // 82: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 83: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	51,  // 84: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	53,  // 85: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 86: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	55,  // 87: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	22,  // 88: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	35,  // 89: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	86,  // 90: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	86,  // 91: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	65,  // 92: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	87,  // 93: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 94: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	36,  // 95: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	88,  // 96: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	62,  // 97: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	54,  // 98: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	40,  // 99: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	41,  // 100: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
-	43,  // 101: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	89,  // 102: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	90,  // 103: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	68,  // 104: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	34,  // 105: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	91,  // 106: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 107: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	39,  // 108: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	23,  // 109: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	24,  // 110: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	49,  // 111: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	33,  // 112: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	33,  // 113: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	20,  // 114: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	32,  // 115: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	19,  // 116: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	92,  // 117: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18,  // 118: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	93,  // 119: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	31,  // 120: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	27,  // 121: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	25,  // 122: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	25,  // 123: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	37,  // 124: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	84,  // 125: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	62,  // 126: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	88,  // 127: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	94,  // 128: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	65,  // 129: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	95,  // 130: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	50,  // 131: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	94,  // 132: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	88,  // 133: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 134: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	88,  // 135: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	88,  // 136: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	51,  // 137: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	92,  // 138: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	93,  // 139: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	91,  // 140: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	91,  // 141: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	83,  // 142: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	51,  // 143: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	96,  // 144: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	53,  // 145: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	97,  // 146: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	91,  // 147: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	51,  // 148: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	42,  // 149: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	98,  // 150: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	92,  // 151: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	88,  // 152: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	153, // [153:153] is the sub-list for method output_type
-	153, // [153:153] is the sub-list for method input_type
-	153, // [153:153] is the sub-list for extension type_name
-	153, // [153:153] is the sub-list for extension extendee
-	0,   // [0:153] is the sub-list for field type_name
+	69,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	8,   // 30: fleetwave.v1.Command.give_up_builds:type_name -> fleetwave.v1.GiveUpBuilds
+	70,  // 31: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	71,  // 32: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	9,   // 33: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
+	9,   // 34: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	72,  // 35: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	73,  // 36: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	73,  // 37: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	73,  // 38: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
+	39,  // 39: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	74,  // 40: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	14,  // 41: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	75,  // 42: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	27,  // 43: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	76,  // 44: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	10,  // 45: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	11,  // 46: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	12,  // 47: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	15,  // 48: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	14,  // 49: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	77,  // 50: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	78,  // 51: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	79,  // 52: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	16,  // 53: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	17,  // 54: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	18,  // 55: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	33,  // 56: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	54,  // 57: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	80,  // 58: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	30,  // 59: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	81,  // 60: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	81,  // 61: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	41,  // 62: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	13,  // 63: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	54,  // 64: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	56,  // 65: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 66: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	54,  // 67: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	82,  // 68: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	52,  // 69: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	83,  // 70: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	45,  // 71: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	52,  // 72: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	42,  // 73: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
+	46,  // 74: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	84,  // 75: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	47,  // 76: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	48,  // 77: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	17,  // 78: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	49,  // 79: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	52,  // 80: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	52,  // 81: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	85,  // 82: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	86,  // 83: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 84: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	52,  // 85: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	54,  // 86: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 87: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	56,  // 88: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	23,  // 89: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	36,  // 90: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	87,  // 91: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	87,  // 92: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	66,  // 93: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	88,  // 94: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 95: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	37,  // 96: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	89,  // 97: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	63,  // 98: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	55,  // 99: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	41,  // 100: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	42,  // 101: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
+	44,  // 102: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	90,  // 103: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	91,  // 104: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	69,  // 105: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	35,  // 106: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	92,  // 107: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	9,   // 108: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	40,  // 109: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	24,  // 110: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	25,  // 111: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	50,  // 112: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	34,  // 113: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	34,  // 114: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	21,  // 115: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	33,  // 116: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	20,  // 117: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	93,  // 118: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	19,  // 119: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	94,  // 120: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	32,  // 121: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	28,  // 122: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	26,  // 123: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	26,  // 124: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	38,  // 125: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	85,  // 126: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	63,  // 127: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	89,  // 128: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	95,  // 129: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	66,  // 130: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	96,  // 131: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	51,  // 132: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	95,  // 133: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	89,  // 134: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	29,  // 135: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	89,  // 136: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	89,  // 137: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	52,  // 138: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	93,  // 139: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	94,  // 140: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	92,  // 141: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	92,  // 142: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	84,  // 143: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	52,  // 144: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	97,  // 145: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	54,  // 146: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	98,  // 147: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	92,  // 148: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	52,  // 149: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	43,  // 150: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	99,  // 151: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	93,  // 152: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	89,  // 153: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	154, // [154:154] is the sub-list for method output_type
+	154, // [154:154] is the sub-list for method input_type
+	154, // [154:154] is the sub-list for extension type_name
+	154, // [154:154] is the sub-list for extension extendee
+	0,   // [0:154] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6670,6 +6756,7 @@ func file_log_proto_init() {
 		(*Command_ExtendPermits)(nil),
 		(*Command_GrantLongPermits)(nil),
 		(*Command_RaiseVersion)(nil),
+		(*Command_FinishUpgrade)(nil),
 		(*Command_ApplyService)(nil),
 		(*Command_DeleteService)(nil),
 		(*Command_Freeze)(nil),
@@ -6682,6 +6769,7 @@ func file_log_proto_init() {
 		(*Command_RegisterBuild)(nil),
 		(*Command_BuildStored)(nil),
 		(*Command_RecoverBuild)(nil),
+		(*Command_GiveUpBuilds)(nil),
 		(*Command_ObserveCommits)(nil),
 		(*Command_FinishCommit)(nil),
 		(*Command_PrefetchNext)(nil),
@@ -6723,14 +6811,14 @@ func file_log_proto_init() {
 		(*Command_KeepHome)(nil),
 	}
 	file_log_proto_msgTypes[1].OneofWrappers = []any{}
-	file_log_proto_msgTypes[41].OneofWrappers = []any{}
+	file_log_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

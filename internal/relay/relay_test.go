@@ -121,8 +121,9 @@ func TestAHostAndALeaderHearEachOtherAcrossAFailover(t *testing.T) {
 
 	nonce := bytes.Repeat([]byte{1}, fleet.NonceBytes)
 	r.send(host, &api.HostToRelay{
-		Report: &api.Report{Number: 1, Services: []*api.ServiceReport{{Service: "web", Epoch: 1, Trouble: "none to speak of"}}},
-		Ask:    &api.Ask{Nonce: nonce, Activation: &api.Activation{Service: "web", Release: "v1"}},
+		FindsFolders: true,
+		Report:       &api.Report{Number: 1, Services: []*api.ServiceReport{{Service: "web", Epoch: 1, Trouble: "none to speak of"}}},
+		Ask:          &api.Ask{Nonce: nonce, Activation: &api.Activation{Service: "web", Release: "v1"}},
 	})
 	root := await(t, leader, "the ask", func(m *api.ToLeader) bool { return m.Asks != nil }).Asks.Root
 	r.send(leader, &api.FromLeader{Term: 1, Grants: []*api.GrantReply{{Root: root, Grant: r.Sign(&api.Grant{Root: root})}}})
@@ -134,7 +135,8 @@ func TestAHostAndALeaderHearEachOtherAcrossAFailover(t *testing.T) {
 	leader.Close()
 	leader = r.lead(&api.FromLeader{Term: 2, Challenges: []*api.Challenge{{Service: "web", Nonce: nonce}}})
 	r.send(host, &api.HostToRelay{
-		Report: &api.Report{Number: 2, Services: []*api.ServiceReport{{Service: "web", Trouble: "still"}}},
+		FindsFolders: true,
+		Report:       &api.Report{Number: 2, Services: []*api.ServiceReport{{Service: "web", Trouble: "still"}}},
 	})
 	await(t, leader, "the report", func(m *api.ToLeader) bool {
 		return len(m.Summary.GetAggregates()) == 1 && m.Summary.Aggregates[0].Troubles[7] == "still"

@@ -22,9 +22,6 @@ func (building) ObserveCommits(ctx context.Context, req *api.ObserveCommitsReque
 }
 
 func (building) FinishCommit(ctx context.Context, req *api.FinishCommitRequest) (*api.Done, error) {
-	if err := termOf(ctx).checkBuilder(ctx); err != nil {
-		return nil, err // Its first claim may have come before it showed its version.
-	}
 	return done(ctx, &api.Command{Service: req.Service, Kind: &api.Command_FinishCommit{FinishCommit: req}})
 }
 
@@ -33,15 +30,11 @@ func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*
 	var claim *api.ClaimCommitResponse
 	waiting, cancel := context.WithTimeout(ctx, claimWait)
 	defer cancel()
-	var tooOld error
 	noteBranches := sync.OnceFunc(func() {
 		t.leader.NoteBranches(t.machine.now(), caller(ctx).Name, req)
 		t.buildersLack[caller(ctx).Name] = fleet.Line(req.Lacks, fleet.MaxTroubleBytes)
 	})
 	err := t.await(waiting, func() bool {
-		if tooOld = t.checkBuilder(ctx); tooOld != nil {
-			return true
-		}
 		noteBranches()
 		claim = t.leader.Claim(t.machine.now(), caller(ctx).Name)
 		return claim != nil
@@ -49,7 +42,7 @@ func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return nil, refusal(err)
 	}
-	return cmp.Or(claim, &api.ClaimCommitResponse{}), tooOld
+	return cmp.Or(claim, &api.ClaimCommitResponse{}), nil
 }
 
 func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*api.ExtendClaimResponse, error) {
@@ -69,13 +62,12 @@ func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*
 
 func (building) ClaimRevert(ctx context.Context, req *api.ClaimRevertRequest) (*api.RevertJob, error) {
 	t := termOf(ctx)
-	if err := t.checkVersion(caller(ctx), req.Branches == nil); err != nil {
-		return nil, err
-	}
 	waiting, cancel := context.WithTimeout(ctx, claimWait)
 	defer cancel()
 	var job *api.RevertJob
-	noteBranches := sync.OnceFunc(func() { t.leader.NoteBranches(t.machine.now(), caller(ctx).Name, req.Branches) })
+	noteBranches := sync.OnceFunc(func() {
+		t.leader.NoteBranches(t.machine.now(), caller(ctx).Name, cmp.Or(req.Branches, &api.ClaimCommitRequest{}))
+	})
 	err := t.await(waiting, func() bool {
 		noteBranches()
 		job = t.leader.ClaimRevert(t.machine.now(), caller(ctx).Name)

@@ -59,6 +59,9 @@ func (s *State) mergeMemberList(other *api.MemberList) {
 	s.reissueMemberList(func(r *api.MemberList) {
 		r.StoreRetirements = max(r.StoreRetirements, other.StoreRetirements)
 		r.SignOuts = max(r.SignOuts, other.SignOuts)
+		if fleet.IsNewer(other.LeastSeries, r.LeastSeries) {
+			r.LeastSeries = other.LeastSeries
+		}
 		r.TokenRevocations = max(r.TokenRevocations, other.TokenRevocations)
 		r.HostNumberLimit = max(r.HostNumberLimit, other.HostNumberLimit)
 	})
@@ -88,7 +91,7 @@ func (s *State) Lacks(other *api.MemberList) bool {
 	own := s.data.MemberList
 	return other.Keys.GetGeneration() == own.Keys.GetGeneration() &&
 		(other.TokenRevocations > own.TokenRevocations || other.SignOuts > own.SignOuts || other.HostNumberLimit > own.HostNumberLimit ||
-			slices.ContainsFunc(other.Servers, s.lacksServer) ||
+			!s.UpgradeIsFinished(other.LeastSeries) || slices.ContainsFunc(other.Servers, s.lacksServer) ||
 			slices.ContainsFunc(other.RevokedKeys, func(key []byte) bool { return !s.Revoked(key) }) ||
 			!roaring64.AndNot(revokedSerials(other), s.revoked.serials).IsEmpty())
 }

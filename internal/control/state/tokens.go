@@ -97,7 +97,7 @@ func (s *State) Token(hash []byte) (*api.Token, error) {
 		return nil, reject(Denied, "the token is wrong or has expired: make a new one with `fleetwave token create`")
 	}
 	if t := s.data.Tokens[i]; t.Role == api.Role_ROLE_HOST && t.MaxHosts == 0 {
-		return nil, reject(Denied, "%s, and it made this token: make a new one with `fleetwave token create`", fleet.TooOld)
+		return nil, reject(Denied, "%s, and one of them made this token: make a new one with `fleetwave token create`", fleet.TooOld)
 	}
 	return s.data.Tokens[i], nil
 }

@@ -59,6 +59,8 @@ type run struct {
 	// began and ended bound the steps. In between, no client may notice anything except on the hosts that lost power.
 	began, ended time.Duration
 	lostPower    []string
+	// misjudged are the hosts on which a faulty supervisor has called a program unhealthy. That is replaced, and no request may fail for it.
+	misjudged []string
 	// observer's calls stay out of the history, since the checker knows only the scenario's services.
 	observer *client.Client
 }
@@ -176,6 +178,11 @@ func (r *run) step(ctx context.Context, step string) (outcome string, err error)
 	}
 
 	hosts, starts := r.startsOf(version, r.Nodes(scenario.Host))
+	for _, h := range hosts {
+		if step == "no-checks" {
+			r.misjudged = append(r.misjudged, h.Name)
+		}
+	}
 	ending, wave := rollout.Ending, append(rollout.Waves, nil)[0]
 	firstWave := int(wave.GetSize() + min(wave.GetExtraHosts(), 1)) // Any wave may take a second host from the region of a failure.
 	outcome = fmt.Sprintf("%s in wave %d (%s), with %d starts on %d hosts", ending.Outcome, len(rollout.Waves), ending.Reason, starts, len(hosts))
@@ -307,7 +314,8 @@ func (r *run) checkClients(*result.Record) {
 			continue
 		}
 		program := [2]string{p.Host, p.Service}
-		if before := pids[program]; p.Sent >= r.began && (p.Error != "" || before != 0 && before != p.PID) {
+		before := pids[program]
+		if replaced := before != 0 && before != p.PID && !slices.Contains(r.misjudged, p.Host); p.Sent >= r.began && (p.Error != "" || replaced) {
 			r.Violation("P3: during the upgrades a request to %s on %s got process %d in place of %d: %s", p.Service, p.Host, p.PID, before, p.Error)
 		}
 		pids[program] = p.PID

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"cmp"
 	"debug/buildinfo"
 	"debug/elf"
 	"errors"
@@ -41,7 +40,7 @@ func inspect(path string) (binary, error) {
 	if err != nil {
 		return binary{}, fmt.Errorf("%s is damaged, or is from before Fleetwave could upgrade itself: %w", path, err)
 	}
-	return binary{path, settings["GOARCH"], cmp.Or(release, info.Main.Version, "unknown")}, nil
+	return binary{path, settings["GOARCH"], fullVersion(release, info)}, nil
 }
 
 // readStamp follows the stamp's pointer to the string, and the string's to its bytes.

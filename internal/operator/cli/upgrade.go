@@ -273,7 +273,7 @@ func (c *checkup) versions(leader *api.DescribeResponse) {
 	agents := slices.Collect(maps.Keys(leader.AgentVersions))
 	switch text := "the leader has " + describeVersion(leader.Version) + ", and agents have " + list(leader.AgentVersions); {
 	case len(agents) == 0:
-	case slices.ContainsFunc(agents, func(v string) bool { return fleet.IsNewer(v, leader.Version) && !fleet.IsTooOld(v) }):
+	case slices.ContainsFunc(agents, func(v string) bool { return fleet.IsNewer(v, leader.Version) }):
 		c.find(warning, "versions", "%s: upgrade the controllers, which must not be older than any agent", text)
 	case len(agents) > 1 || agents[0] != leader.Version:
 		c.find(note, "versions", "%s: see `fleetwave upgrade`", text)

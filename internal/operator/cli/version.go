@@ -3,26 +3,48 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"runtime"
 	"runtime/debug"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 // release is the version of a packaged binary. deploy/debian/build sets it through the linker.
-var release string
+var release = unreleased
+
+// unreleased is later than every release before this series, and earlier than the series' own.
+const unreleased = fleet.ReleaseSeries + ".0-dev"
 
 // Version returns the version of this binary.
 func Version() string { return version() }
 
 func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return cmp.Or(release, info.Main.Version, "unknown")
+	info, _ := debug.ReadBuildInfo()
+	return fullVersion(release, info)
+}
+
+// fullVersion gives a build from a checkout its commit, so that later ones sort later. Binaries before 0.5 leave an empty release there.
+func fullVersion(release string, info *debug.BuildInfo) string {
+	if info == nil || release != "" && !strings.HasSuffix(release, "-dev") {
+		return cmp.Or(release, "unknown")
+	} else if release == "" {
+		return cmp.Or(info.Main.Version, "unknown")
 	}
-	return cmp.Or(release, "unknown")
+	settings := map[string]string{}
+	for _, s := range info.Settings {
+		settings[s.Key] = s.Value
+	}
+	committed, err := time.Parse(time.RFC3339, settings["vcs.time"])
+	if err != nil {
+		return release
+	}
+	return fmt.Sprintf("%s.%s.g%.8s", release, committed.UTC().Format("20060102150405"), settings["vcs.revision"])
 }
 
 func (a *app) versionCommand() *cobra.Command {

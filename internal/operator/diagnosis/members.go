@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // memberProblems are about nodes that run and can be reached, but cannot play their part.
@@ -13,21 +11,7 @@ func (s *Survey) memberProblems() (problems []Problem) {
 	if old := s.Leader.TooOld; len(old) > 0 {
 		problems = append(problems, Problem{
 			Kind: Node, Grave: true, Subject: "versions", Title: "The controllers refuse " + all(old),
-			Detail: sentences("They say: " + fleet.TooOld), Next: "install this version's package there",
-		})
-	}
-
-	var oldAgents uint32
-	for version, hosts := range s.Leader.AgentVersions {
-		if fleet.IsTooOld(version) {
-			oldAgents += hosts
-		}
-	}
-	if oldAgents > 0 {
-		problems = append(problems, Problem{
-			Kind: Node, Grave: true, Subject: "agents", Title: "The agent is too old on " + count(oldAgents, "host"),
-			Detail: sentences("The relays say: "+fleet.TooOld, "Programs keep running there, but relays of this version let no rollout or rollback reach them"),
-			Next:   "run `fleetwave upgrade`, or install this version's package there",
+			Detail: sentences("The upgrade of the fleet has been finished, and they run an earlier version"), Next: "install this version's package there",
 		})
 	}
 

@@ -1,7 +1,6 @@
 package aggregate
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -10,16 +9,15 @@ import (
 )
 
 func TestAnAgentThatIsTooOldIsServedOnlyItsUpgrade(t *testing.T) {
-	for version, served := range map[string]bool{
-		"0.1.0": false, "v0.1.0": false, "v0.0.0-20270101235129-f3092f0d2a30": false, "0.0~git20270101235129.f3092f0d": false,
-		"0.2.0": true, "(devel)": true, "v0.1.1-0.20270103155359-6f79f99f2675": true, "10.1.0": true,
-	} {
+	for version, served := range map[string]bool{"0.3.0": false, "0.4.0": true} {
 		t.Run(version, func(t *testing.T) {
 			b := newBench(t)
 			l, h := b.lead(1, goal("web", 1), goal(fleet.AgentService, 1)), b.join(1, "us")
+			h.findsFolders = false
 			b.down(h)
 			b.ask(h, 1, "new") // An ask may come before the first report.
 			b.must(b.FromHost(b.now, h, &api.HostToRelay{
+				FindsFolders: served,
 				Report: &api.Report{
 					Number: 1, Facts: []*api.Fact{{Kind: api.Fact_KIND_AGENT_VERSION, Subject: version}},
 					Services: []*api.ServiceReport{healthy("web", 1, "new"), healthy(fleet.AgentService, 1, "new")},
@@ -43,44 +41,6 @@ func TestAnAgentThatIsTooOldIsServedOnlyItsUpgrade(t *testing.T) {
 			b.down(h)
 			b.must(b.FromHost(b.now, h, &api.HostToRelay{Proof: &api.Proof{Nonce: nonce(3), Mac: make([]byte, fleet.ProofBytes)}}))
 			b.want("its proof is passed on", b.up(l).Proofs[0].Macs[0] != nil, served)
-		})
-	}
-}
-
-func TestAnAgentThatMayMissFoldersUpgradesItselfBeforeItsFirstStart(t *testing.T) {
-	says := func(service string, kind api.Fact_Kind, subject string) *api.Report {
-		return &api.Report{Number: 1, Services: []*api.ServiceReport{{Service: service, Facts: []*api.Fact{{Kind: kind, Subject: subject}}}}}
-	}
-	installed, upgraded := says(fleet.AgentService, api.Fact_KIND_SERVES, "installed"), says(fleet.AgentService, api.Fact_KIND_SERVES, "new")
-	for name, c := range map[string]struct {
-		own, neighbour *api.HostToRelay
-		permitted      bool
-	}{
-		"with an emptied data folder": {own: &api.HostToRelay{Report: installed}},
-		"on a spare connection":       {own: &api.HostToRelay{}},
-		"beside an upgraded host":     {own: &api.HostToRelay{}, neighbour: &api.HostToRelay{Report: upgraded, FindsFolders: true}},
-		"of this version":             {own: &api.HostToRelay{FindsFolders: true}, permitted: true},
-		"that remembers a start":      {own: &api.HostToRelay{Report: says("web", api.Fact_KIND_STARTED, "r1")}, permitted: true},
-		"that cannot upgrade":         {own: &api.HostToRelay{Report: says(fleet.AgentService, api.Fact_KIND_FAILURES, "")}, permitted: true},
-		"that has no room for it": {
-			own: &api.HostToRelay{Report: &api.Report{Number: 1, Services: []*api.ServiceReport{{Service: fleet.AgentService, Trouble: "cannot fetch build 1: no space"}}}}, permitted: true,
-		},
-		"that is the assigned one":  {own: &api.HostToRelay{Report: upgraded}, permitted: true},
-		"in a fleet of such agents": {own: &api.HostToRelay{}, neighbour: &api.HostToRelay{Report: upgraded}, permitted: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			b := newBench(t)
-			l, h := b.lead(1, goal("web", 1), goal(fleet.AgentService, 1)), b.join(1, "us")
-			if c.neighbour != nil {
-				b.must(b.FromHost(b.now, b.join(2, "us"), c.neighbour))
-			}
-			b.must(b.FromHost(b.now, h, c.own))
-			b.ask(h, 1, "new")
-			b.must(b.FromHost(b.now, h, &api.HostToRelay{Ask: &api.Ask{Nonce: nonce(2), Activation: &api.Activation{Service: fleet.AgentService, Release: "new"}}}))
-			b.must(b.FromLeader(b.now, l, grant(b.up(l).Asks, 1)))
-			told := b.down(h)
-			b.want("a permit for the service", slices.Contains(told, "permit:1:true"), c.permitted)
-			b.want("a permit for the upgrade", slices.Contains(told, "permit:2:true"), true)
 		})
 	}
 }

@@ -86,12 +86,13 @@ func (b *bench) lead(term uint64, goals ...*api.Signed) *Leader {
 
 func (b *bench) join(number uint32, region string) *Host {
 	h, _ := b.Join(node(number, region))
+	h.findsFolders = true // as each report and ask of a present agent says
 	return h
 }
 
 func (b *bench) report(h *Host, services ...*api.ServiceReport) {
 	b.reports++
-	b.must(b.FromHost(b.now, h, &api.HostToRelay{Report: &api.Report{Number: b.reports, Services: services}}))
+	b.must(b.FromHost(b.now, h, &api.HostToRelay{FindsFolders: true, Report: &api.Report{Number: b.reports, Services: services}}))
 }
 
 func (b *bench) ask(h *Host, n byte, release string) {

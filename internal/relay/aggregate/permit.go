@@ -158,7 +158,7 @@ func (r *Relay) issuePermits() {
 		}
 		for i, a := range b.asks {
 			// An ask can come before the report that gives the agent's version.
-			if !a.host.isServed(a.service) || r.upgradesFirst(a.host, a.host.newest, a.service) {
+			if !a.host.isServed(a.service) {
 				a.host.asks--
 				continue
 			}

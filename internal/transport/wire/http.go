@@ -87,7 +87,7 @@ func (s *Server) HTTP(handler http.Handler) {
 	listeners := map[*quota]*Listener{}
 	for _, q := range quotas {
 		listeners[q] = newListener(s.Addr())
-		server := newHTTPServer(&authHandler{id: s.id, usage: s.usage, next: handler}, q)
+		server := newHTTPServer(&authHandler{id: s.id, usage: s.usage, checkClient: s.checkClient, next: handler}, q)
 		if q == anonymousQuota {
 			go server.Serve(&anonymousListener{listeners[q], newAdmissionQueue(q.connections, callPatience)})
 		} else {
@@ -156,10 +156,13 @@ type authHandler struct {
 	id    *identity.Identity
 	usage *usage
 	next  http.Handler
+	// checkClient refuses a caller that is too old.
+	checkClient func(*http.Request, *socket) error
 }
 
 func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	member, share := Caller(r.Context()), socketOf(r.Context().Value(connKey{}).(*tls.Conn)).share
+	sock := socketOf(r.Context().Value(connKey{}).(*tls.Conn))
+	member, share := Caller(r.Context()), sock.share
 	if share != nil {
 		defer share.hold(callBytes)()
 		if r.ProtoMajor > 1 {
@@ -178,6 +181,10 @@ func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		w.Header().Set("Connection", "close")
 		refuse(w, r, code, err)
+		return
+	}
+	if err := g.checkClient(r, sock); err != nil {
+		refuse(w, r, connect.CodeFailedPrecondition, err)
 		return
 	}
 	if member != nil {
@@ -299,7 +306,7 @@ func HTTPClient(id *identity.Identity, roles ...api.Role) *http.Client {
 // EnrolmentClient has no certificate, and speaks only to controllers of the token's fleet. It passes the fleet's roots
 // to found, before any request is sent.
 func EnrolmentClient(token identity.Token, found func(roots *[]*x509.Certificate)) *http.Client {
-	config := newConfig(httpProtocols)
+	config := newConfig(withSeries(httpProtocols))
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		roots, err := token.VerifyController(state.PeerCertificates)
 		if err == nil {
