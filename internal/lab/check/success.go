@@ -36,11 +36,15 @@ func (r *record) successesAreExact() {
 				r.violation("P6", "rollout %s names a missing host that is none, or gives no reason: %v", o.Id, m)
 			}
 		}
+		r.ignoredHostsWereSilent(o)
 		// A host that was joining as the rollout began may or may not count.
 		var least, most, proven int
 		for _, h := range r.hostsIn(o) {
 			counts := !r.affected(h.Name, 0, never, scenario.Join) || len(h.processes) > 0 && h.processes[0].started < o.ordered
 			mayBeOut, isOut := r.excluded(h.Name, o.ordered, o.ended)
+			if slices.Contains(o.Ending.Ignored, h.Name) {
+				mayBeOut, isOut = true, true
+			}
 			counts, mayCount := counts && !mayBeOut, h.booted < o.seen && !isOut
 			healthy := r.baked(h, o)
 			if counts && !healthy && !missing[h.Name] {

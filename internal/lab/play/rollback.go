@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -34,10 +35,10 @@ func (s *rollback) act(ctx context.Context) {
 	limited, cancel := context.WithTimeout(ctx, s.service.RollbackDeadline.Duration()+slack)
 	defer cancel()
 	const reason = "the scenario says so"
-	orderedMs := s.fleetTime(limited)
+	ordered := time.Now()
 	id, refused, err := s.service.RollBack(limited, "", reason)
-	if connect.CodeOf(err) == connect.CodeFailedPrecondition && s.followsARollback(limited, orderedMs) {
-		// After a rollout that was rolled back, the success before it is withdrawn only if the order names it.
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition && (duringAnUpload(err) || s.followsARollback(limited, ordered)) {
+		// During an upload, or after a rollout that was rolled back, a success is withdrawn only if the order names it.
 		if meant := s.inForce(limited); meant != "" {
 			id, refused, err = s.service.RollBack(limited, meant, reason)
 		}
@@ -59,11 +60,15 @@ func (s *rollback) act(ctx context.Context) {
 	s.thaw(ctx)
 }
 
-// fleetTime returns the present fleet time, in milliseconds.
-func (s *rollback) fleetTime(ctx context.Context) (ms int64) {
+func duringAnUpload(refusal error) bool {
+	return strings.Contains(refusal.Error(), " is uploading build ")
+}
+
+// fleetTimeOf returns the fleet time of a moment that has passed, in milliseconds. It waits for a majority, so the step calls it only once its order has been answered.
+func (s *rollback) fleetTimeOf(ctx context.Context, moment time.Time) (ms int64) {
 	testbed.Await(ctx, func() bool {
 		now, err := s.API.GetKeyUse(ctx, &api.GetKeyUseRequest{})
-		ms = now.GetFleetMs()
+		ms = now.GetFleetMs() - time.Since(moment).Milliseconds()
 		return connect.CodeOf(err) != connect.CodeUnavailable
 	})
 	return ms
@@ -71,7 +76,8 @@ func (s *rollback) fleetTime(ctx context.Context) (ms int64) {
 
 // followsARollback reports whether the last rollout to end was rolled back or withdrawn, or another was in the two minutes before
 // the order or since the newest one's start. Nothing else is a reason to refuse an order for not naming its rollout.
-func (s *rollback) followsARollback(ctx context.Context, orderedMs int64) (follows bool) {
+func (s *rollback) followsARollback(ctx context.Context, ordered time.Time) (follows bool) {
+	orderedMs := s.fleetTimeOf(ctx, ordered)
 	testbed.Await(ctx, func() bool {
 		found, err := s.API.ListRollouts(ctx, &api.ListRolloutsRequest{Service: s.service.Name})
 		newestFirst := found.GetRollouts()
