@@ -70,3 +70,32 @@ func TestTheReasonForALaterOrderToStopFirstIsOnRecord(t *testing.T) {
 		t.Errorf("the audit record is %v", l.Audit())
 	}
 }
+
+func TestAFileCanHaveEveryRollbackStopFirst(t *testing.T) {
+	l := New(t, 3, nil)
+	covers := func(rollout string) bool {
+		return l.Svc().Rollout(rollout).Release.Sequence <= l.Svc().Goal.StopFirstThrough
+	}
+	say := func(stopFirst bool) {
+		if err := applyChanged(l, func(spec *api.Service) { spec.Policy.StopFirstOnRollback = stopFirst }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	shipped(l, "v1")
+	say(true)
+	withdrawn := shipped(l, "v2")
+	if covers(withdrawn) {
+		t.Error("a release that stands is to be stopped first")
+	}
+	l.Must(rollback())
+	failed := opened(l, "v3")
+	if !covers(withdrawn) || covers(failed) {
+		t.Errorf("after an order, the goal is {%v}", l.Svc().Goal)
+	}
+	if l.Must(fail(failed, api.Cause_CAUSE_VERDICT)); !covers(failed) {
+		t.Errorf("after a verdict, the goal is {%v}", l.Svc().Goal)
+	}
+	if say(false); covers(withdrawn) {
+		t.Error("the key holds after it has been removed")
+	}
+}

@@ -119,6 +119,7 @@ func (w *run) drawService() fleetSize {
 		BakeMs:       pick(w, []int64{0, 1000, 3000}), DeadlineMs: deadline.Milliseconds(),
 	}
 	w.spec.Policy = policy
+	policy.StopFirstOnRollback = w.has[StopFirst] && size.hosts%2 == 0
 	if w.has[Canaries] {
 		policy.Canary = canaryRule(pick(w, []uint32{1, 2, 2, 3}))
 		size.canaries = int(policy.Canary.GroupSize) * (1 + w.Random.IntN(3))

@@ -36,7 +36,7 @@ func (c *checker) checkMakingWay(h *host, old *world.Program, known knowledge) {
 		if r == nil || h.disk.find(r.Build) == nil || (r.Id == old.Release.Id && !unhealthy) {
 			return false
 		}
-		return mustRunApart(old.Release, r) || (unhealthy && c.mayStopUnhealthy(h, old, known.goal)) || c.mayStopHealthy(h, old, r, known.goal)
+		return mustRunApart(old.Release, r) || (unhealthy && c.mayStopUnhealthy(h, old, known.goal)) || c.mayStopHealthy(h, old, known.goal)
 	}
 	if !known.cutOff && !slices.ContainsFunc(allowed(c.w.service().Goal, h), succeeds) {
 		c.w.violate("P3", "%s stopped the program that was serving, with no successor that needed that", h.Name)
@@ -53,31 +53,16 @@ func (c *checker) mayStopUnhealthy(h *host, old *world.Program, known *api.Goal)
 	return start.successorFailedAt != 0 && (!good || c.w.now()-start.failedAt >= patience)
 }
 
-// mayStopHealthy reports whether P3 lets a host stop a healthy program for another release. The program must have been rolled back, a
-// start must have failed beside it, and another host of its stage must since have started that release, a moment ago. No operator here
-// orders `rollback --stop-first`, so a goal that claims such an order excuses nothing.
-func (c *checker) mayStopHealthy(h *host, old *world.Program, next *api.Release, known *api.Goal) bool {
+// mayStopHealthy reports whether P3 lets a host stop a healthy program for another release. The program must have been rolled back, and the
+// service's file must say so. No operator here orders `rollback --stop-first`, so a goal that claims such an order excuses nothing.
+func (c *checker) mayStopHealthy(h *host, old *world.Program, known *api.Goal) bool {
 	isOld := func(r *api.Release) bool { return r.GetId() == old.Release.Id }
 	succeeded := slices.ContainsFunc(c.successes, func(s success) bool { return s.rollout == old.Release.Rollout })
 	withdrawn := slices.Contains(known.GetWithdrawn(), old.Release.Build) || slices.ContainsFunc(c.rollouts, func(r *watched) bool {
 		return r.id == old.Release.Rollout && r.withdrawnIn != 0 && r.withdrawnIn <= known.GetEpoch()
 	})
 	rolledBack := !slices.ContainsFunc(allowed(known, h), isOld) && (!succeeded || withdrawn)
-	return rolledBack && c.hasJustStartedElsewhere(h, next, c.attempts[old].successorFailedAt)
-}
-
-func (c *checker) hasJustStartedElsewhere(h *host, r *api.Release, after time.Duration) bool {
-	const just = time.Minute
-	isNeighbour := func(name string) bool {
-		return slices.ContainsFunc(c.w.hosts, func(other *host) bool { return other != h && other.Name == name && other.stage() == h.stage() })
-	}
-	for p, start := range c.attempts {
-		fresh := after != 0 && start.began > after && start.readyAt != 0 && c.w.now()-start.readyAt < just
-		if fresh && p.Release.Id == r.Id && isNeighbour(start.where) {
-			return true
-		}
-	}
-	return false
+	return rolledBack && c.w.spec.Policy.StopFirstOnRollback
 }
 
 // noteWithdrawals dates each rollout that has been taken back. A goal does not list a success that changed only the settings, since its build stays good.

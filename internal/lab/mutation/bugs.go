@@ -46,7 +46,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "stop-on-a-guess", Promise: "P3", What: "a host stops a healthy program as soon as the earlier build has failed beside it",
-		Edits: []Edit{{"internal/host/reconcile/obstacle.go", " && o.startsElsewhere(old, next, grant):", ":"}},
+		Edits: []Edit{{"internal/host/reconcile/obstacle.go", "case o.isOrderedOut(old, next):", "case o.isOrderedOut(old, next) || o.keepsRolledBack():"}},
 		Check: []string{"explore", "--with", "outages", "--without", "stop-first", "--seeds", "40"},
 	},
 	{

@@ -166,14 +166,15 @@ func (a *app) rollbackCommand() *cobra.Command {
 				return orderError(err, key)
 			}
 			return a.show(r, func() {
-				if now := a.fetchOutcome(ctx, r.Service); request.Secret == "" {
+				now := a.fetchOutcome(ctx, r.Service)
+				if request.Secret == "" {
 					a.printUndone(r, now)
 					a.printWithdrawnWith(ctx, r)
 				} else {
 					back := versionOf(now.GetGoal().GetStable(), request.Secret)
 					a.printf("Rolled back secret %s. Hosts are returning to %s of it, and keep their builds.", request.Secret, back)
 				}
-				if request.StopFirst {
+				if request.StopFirst || now.GetService().GetPolicy().GetStopFirstOnRollback() {
 					a.printf("Each host stops the bad program first, and serves nothing until the previous one is ready.")
 				}
 			})

@@ -235,6 +235,8 @@ func rolloutFields(p *api.Policy) fields {
 		"deadline": positiveMillis(&p.DeadlineMs),
 		// When every reachable host must be back. 10 minutes at most. Default: `10m`.
 		"rollback_deadline": positiveMillis(&p.RollbackDeadlineMs),
+		// `true` has hosts stop a program that was rolled back before they start the previous one, as `rollback --stop-first` does. Default: `false`.
+		"stop_first_on_rollback": func(v value) { p.StopFirstOnRollback = v.oneOf("true", "false") == "true" },
 		// Judges a build by its requests: a mode, or a section. It needs the `http` front.
 		"traffic": func(v value) { p.Traffic = trafficPolicy(v) },
 		// A list of comparisons of the new hosts with the old.
