@@ -28,8 +28,9 @@ type call struct {
 	conn         *pooledConn
 	stopWatching func() bool // stops passing on the client's half-close, and reports whether there was none
 
-	sent      chan struct{} // closed once the request has been written, or cannot be
-	sentWhole atomic.Bool
+	sent       chan struct{} // closed once the request has been written, or cannot be
+	sentWhole  atomic.Bool
+	noteStatus func(int) // see holdBody
 
 	response *http.Response
 	source   io.Reader // the answer's body
@@ -70,12 +71,14 @@ func (e *exchange) call(conn *pooledConn, r *http.Request) (_ *http.Response, er
 		<-c.sent
 		conn.halfClose()
 	})
+	r, c.noteStatus = holdBody(r)
 	if r.Body == nil {
 		c.send(r)
 	} else {
 		go c.send(r)
 	}
 	if c.response, err = c.receive(r); err != nil {
+		c.noteStatus(0)
 		c.Close()
 		// How far the body gets decides whether the client may be to blame, and the sender may not have begun on it yet.
 		wait.SleepUnless(context.Background(), slowClient, c.sent)
@@ -106,9 +109,10 @@ func (c *call) receive(r *http.Request) (*http.Response, error) {
 	c.conn.allowance.N = maxResponseHeaderBytes
 	for {
 		response, err := http.ReadResponse(c.conn.in, r)
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
+		}
+		switch c.noteStatus(response.StatusCode); {
 		case response.StatusCode >= http.StatusOK:
 			c.conn.allowance.N = math.MaxInt64
 			c.begun.Store(true)
