@@ -202,6 +202,33 @@ func TestTheImageForEveryHostIsChosenFromAnIndex(t *testing.T) {
 	}
 }
 
+func TestWhatDockerSavesBesideAnImageIsPassedOver(t *testing.T) {
+	image, dir := imageOf(t, []imagetest.Entry{file("entry", "image")}), t.TempDir()
+	digest, err := image.Digest()
+	check(t, err)
+	index := mutate.AppendManifests(empty.Index, mutate.IndexAddendum{Add: image})
+	for key, value := range map[string]string{"io.containerd.manifest.subject": digest.String(), "vnd.docker.reference.digest": digest.String(),
+		"org.opencontainers.image.ref.name": "sha256-" + digest.Hex + ".sig"} {
+		index = mutate.AppendManifests(index, mutate.IndexAddendum{
+			Add: imageOf(t, []imagetest.Entry{file("entry", key)}), Descriptor: v1.Descriptor{Annotations: map[string]string{key: value}},
+		})
+	}
+	_, err = layout.Write(dir, index)
+	check(t, err)
+	if got, err := listing(t, dir); err != nil || got[0] != "entry file image" {
+		t.Errorf("with attestations it gave %q and the error %v", got, err)
+	}
+
+	manifest, err := image.Manifest()
+	check(t, err)
+	check(t, os.WriteFile(dir+"/index.json", []byte(`{"schemaVersion": 2, "manifests": null}`), 0o644))
+	check(t, os.WriteFile(dir+"/manifest.json", fmt.Appendf(nil, `[{"Config": "blobs/sha256/%s", "Layers": ["blobs/sha256/%s"]}]`,
+		manifest.Config.Digest.Hex, manifest.Layers[0].Digest.Hex), 0o644))
+	if got, err := listing(t, dir); err != nil || got[0] != "entry file image" {
+		t.Errorf("with an empty index it gave %q and the error %v", got, err)
+	}
+}
+
 func TestACompressedArchiveIsRead(t *testing.T) {
 	path := imagetest.Save(t, imageOf(t, []imagetest.Entry{file("a", "text")}))
 	plain, err := os.ReadFile(path)

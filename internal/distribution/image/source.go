@@ -257,7 +257,7 @@ func (open opener) source(config string, layers []string) (*source, error) {
 	return s, open.decode(config, s.config)
 }
 
-var errNoIndex = errors.New("it has no index.json")
+var errNoIndex = errors.New("no index.json lists an image")
 
 // readLayout follows an OCI layout's indexes down to its one image for the platform.
 func (open opener) readLayout(platform v1.Platform) (*source, error) {
@@ -272,6 +272,9 @@ func (open opener) readLayout(platform v1.Platform) (*source, error) {
 			return nil, errNoIndex
 		} else if err != nil {
 			return nil, err
+		}
+		if depth == 0 && document.Config == nil && len(document.Manifests) == 0 {
+			return nil, errNoIndex // `docker save` leaves the index empty for an image that is named by its digest.
 		}
 		if document.Config != nil {
 			var layers []string
@@ -296,7 +299,7 @@ func choose(entries []v1.Descriptor, platform v1.Platform) (v1.Descriptor, error
 	var fit []v1.Descriptor
 	for _, d := range entries {
 		// Some tools give an image's artifact type as that of its configuration. Any other is a signature, a bill of materials or the like.
-		isImage := d.ArtifactType == "" || types.MediaType(d.ArtifactType).IsConfig()
+		isImage := (d.ArtifactType == "" || types.MediaType(d.ArtifactType).IsConfig()) && !isAboutAnImage(d)
 		repeated := slices.ContainsFunc(fit, func(earlier v1.Descriptor) bool { return earlier.Digest == d.Digest })
 		if isImage && !repeated && (d.Platform == nil || d.Platform.Satisfies(platform)) {
 			fit = append(fit, d)
@@ -312,13 +315,22 @@ func choose(entries []v1.Descriptor, platform v1.Platform) (v1.Descriptor, error
 	return fit[0], nil
 }
 
+// cosignTag is how cosign names an image's signature, attestation or bill of materials.
+var cosignTag = regexp.MustCompile(`(^|:)sha256-[0-9a-f]{64}(\.(sig|att|sbom))?$`)
+
+// isAboutAnImage reports whether an entry's annotations say that it describes another. Docker gives those no platform and no artifact type.
+func isAboutAnImage(d v1.Descriptor) bool {
+	return d.Annotations["io.containerd.manifest.subject"] != "" || d.Annotations["vnd.docker.reference.digest"] != "" ||
+		cosignTag.MatchString(d.Annotations["org.opencontainers.image.ref.name"])
+}
+
 func (open opener) readDockerArchive() (*source, error) {
 	var images []struct {
 		Config string
 		Layers []string
 	}
 	if err := open.decode("manifest.json", &images); errors.Is(err, fs.ErrNotExist) {
-		return nil, errors.New("it has neither the index.json of an OCI layout nor the manifest.json of `docker save`")
+		return nil, errors.New("it has neither an OCI index.json that lists an image nor the manifest.json of `docker save`")
 	} else if err != nil {
 		return nil, err
 	}
