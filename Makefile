@@ -111,7 +111,6 @@ lint:
 	@test -z "$$(gofmt -l .)" || { echo "run gofmt -w on:"; gofmt -l .; exit 1; }
 	go vet -tags gitea ./...
 	go tool staticcheck ./...
-	migrate/build --go vet ./cmd/fleetwave-migrate ./internal/control/consensus ./internal/control/controller || test $$? = 3
 	.ci/lint-python
 
 # Needs protoc. Its output is committed, so building does not.

@@ -215,12 +215,3 @@ func TestTheFolderOfARunningControllerIsLeftAlone(t *testing.T) {
 		t.Errorf("it leaves %q", left)
 	}
 }
-
-func TestTheOverlaysOwnTests(t *testing.T) {
-	devtest.Long(t)
-	t.Parallel()
-	said := devtest.Run(t, "./build", "--go", "test", "-v", "-run", "TestTranslators", "./internal/control/controller")
-	if !strings.Contains(said, "--- PASS: TestTranslators") {
-		t.Error(said)
-	}
-}

@@ -7,8 +7,6 @@
 // FIELD is the field's number. A record's items are that field in protobuf's wire format: one item for each message of a list, and
 // one for each part of a single message. So a new field needs nothing here, a controller can store and back up a field that it does
 // not know, and the records depend on nothing but the state. guards.go adds the records by which the table refuses wrong decisions.
-//
-// migrate/build also compiles this package, but for fixed.go, with the messages of version 0.2.0.
 package schema
 
 import (
