@@ -231,7 +231,7 @@ def change_version(f, upgrade_controllers):
     f.must("P5", "Rollback", service="app", rollout=rollout["id"])
     merge("side4")
     f.apply(waves=(20, 100), deadline=45)
-    with unrest(storm, f.controllers, f.relays, f.hosts):  # New agents, and old supervisors.
+    with unrest(storm, f.controllers, f.relays, f.hosts):  # Every node is new.
         time.sleep(20)
     storm.calm(r)
     f.strike(f.hosts[0], "program"), f.reboot(f.hosts[1])
@@ -246,7 +246,7 @@ def change_version(f, upgrade_controllers):
 
 @scenario(240, builders=1, previous=True)
 def new_version(f):
-    """The manual's upgrade from the previous version, with rollouts in progress. At the end that version's backup is restored."""
+    """An upgrade of all controllers at once from the previous version, with rollouts in progress. At the end that version's backup is restored."""
     def together(install):
         with f.outage():
             install(*f.controllers)
@@ -263,11 +263,10 @@ def new_version(f):
 
 @scenario(240, builders=1, previous=True)
 def new_version_one_by_one(f):
-    """The same, but the operator upgrades one controller after another, against the manual, and gives orders in between.
+    """The same, but the operator upgrades one controller after another, as the manual says, and gives orders in between.
     The fleet may stand still meanwhile. It must lose no order that it confirms, and the controllers must agree afterwards."""
     def one_by_one(install):
         leader = f.the_leader()
-        f.may_exit |= set(f.controllers)  # They must stop rather than disagree.
         with f.outage():
             for name in sorted(f.controllers, key=leader.__eq__):
                 install(name), time.sleep(4)
@@ -275,7 +274,6 @@ def new_version_one_by_one(f):
                     f.order("Freeze", at=c, patience=1, service="filler")
         for c in f.controllers:
             f.rejoined(c)
-        f.may_exit.clear()
 
     change_version(f, one_by_one)
 

@@ -8,7 +8,7 @@ from scenarios import gone, only_on_canaries, scenario, stream
 
 
 def upgrade(f):
-    """Installs the new version in the manual's order: on all controllers together, and then on one machine after another."""
+    """Installs the new version on all controllers together, and then on one machine after another."""
     f.binary = os.path.dirname(f.binary) + "/fleetwave"
     for names in [f.controllers] + [[name] for name in f.stores + f.relays + f.builders + f.hosts]:
         f.fault("upgrade", *names)
@@ -31,7 +31,6 @@ def new_version_in_a_trial(f):
     f.push(f.change("s01"), f.change("bad2", "after 2"), f.change("s02"))
     need(until(lambda: on_trial(f, "bad2"), 120, 0.1), "no trial")
     upgrade(f)
-    f.apply(source={"revert_after": "5s"})  # The previous version has no such key, and the default is ten minutes.
     f.merge("s03")
     f.fact("D74", gone(f, "bad2", 150), f"a culprit that was on trial during the upgrade is not reverted: {f.where('bad2')}")
     f.settles("the rest is live", promise="D74")
