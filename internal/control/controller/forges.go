@@ -111,9 +111,10 @@ func (w *forgeWorker) Look(ctx context.Context, look func(*api.ServiceRecord, fu
 			return false
 		}
 		now, record := w.machine.now(), fleet.ShallowCopy(w.svc.ServiceRecord)
-		if record.Forge = w.svc.ForgeToTell(); w.svc.HasLeftForge() {
-			record.Deleted, record.Commits = true, nil
+		if record.Forge = w.svc.ForgeToTell(); w.svc.Deleted {
+			record.Commits = nil
 		}
+		record.Deleted = w.svc.HasLeftForge()
 		look(record, func(c *api.Commit) *api.GetCommitResponse { return w.leader.Stage(now, w.svc, c) })
 		return true
 	})

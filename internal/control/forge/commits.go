@@ -58,6 +58,8 @@ type commits struct {
 	doubtUntil time.Time
 	// turn is the position at which the next look at the older commits ends.
 	turn int
+	// unseen means that some of the older commits have yet to have their first turn.
+	unseen bool
 }
 
 // look derives what some of the commits should show.
@@ -67,7 +69,7 @@ func (all *commits) look(svc *api.ServiceRecord, derive func(*api.Commit) status
 		oldest, newest = svc.Commits[0].Seq, svc.Commits[n-1].Seq
 	}
 	if all.byID == nil {
-		all.byID, all.inherited, all.doubtUntil = map[string]*commit{}, newest, time.Now().Add(lateCall)
+		all.byID, all.inherited, all.doubtUntil, all.unseen = map[string]*commit{}, newest, time.Now().Add(lateCall), true
 	}
 	records := svc.Commits[min(len(svc.Commits), int(max(svc.Forge.GetFirstSeq(), oldest)-oldest)):]
 	older := max(0, len(records)-commitsPerLook)
@@ -83,6 +85,7 @@ func (all *commits) look(svc *api.ServiceRecord, derive func(*api.Commit) status
 		}
 	}
 	all.turn -= commitsPerLook
+	all.unseen = all.unseen && all.turn > 0
 }
 
 // follow returns what is known about a commit. It returns nil if a force push has given the commit a newer record.
@@ -111,6 +114,26 @@ func (all *commits) behind() (n int64) {
 		}
 	}
 	return n
+}
+
+// anyUnderWay reports whether a rollout or a gate has one of the commits.
+func (all *commits) anyUnderWay() bool {
+	for _, c := range all.byID {
+		if c.want.underWay {
+			return true
+		}
+	}
+	return false
+}
+
+// allFinal reports whether the forge shows every commit's last status.
+func (all *commits) allFinal() bool {
+	for _, c := range all.byID {
+		if c.want.state != noStatus && !c.settled() {
+			return false
+		}
+	}
+	return !all.unseen
 }
 
 // newlySettled returns the commits whose final statuses the log has yet to be told of.

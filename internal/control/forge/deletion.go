@@ -8,7 +8,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// This file tells the forge that a service has been deleted. Its proposals are closed like any that are no longer wanted.
+// This file tells the forge that a service has been deleted, or has lost its source. Its proposals are closed like any that are no longer
+// wanted. A service without a source still has its commits, and those that have set out are followed to their end as before.
 
 // windUpFor is how long one leader keeps trying that. The project, or the token, may have gone with the service.
 const windUpFor = 24 * time.Hour
@@ -19,8 +20,8 @@ type deletion struct {
 	status status
 	// untold has the commits that still show that they are on their way.
 	untold map[string]*retry
-	// awaitsProposals is false once the service has been applied again, and so follows them anyway.
-	awaitsProposals bool
+	// hasLeft is false once the service has been applied again, and so follows its proposals and commits anyway.
+	hasLeft bool
 }
 
 func (r *Reporter) lookAtDeletion(svc *api.ServiceRecord) {
@@ -40,7 +41,9 @@ func (r *Reporter) lookAtDeletion(svc *api.ServiceRecord) {
 			r.deletion.untold[id] = &retry{}
 		}
 	}
-	r.deletion.awaitsProposals = svc.Deleted
+	if r.deletion.hasLeft = svc.Deleted; r.commits.anyUnderWay() {
+		r.deletion.since = time.Now()
+	}
 	for _, c := range svc.Commits {
 		delete(r.deletion.untold, c.Id)
 	}
@@ -69,7 +72,8 @@ func (r *Reporter) recordWoundUp(ctx context.Context) {
 	if d == nil {
 		return
 	}
-	if told := len(d.untold) == 0 && (!d.awaitsProposals || len(r.proposals) == 0); told || time.Since(d.since) > windUpFor {
+	followed := len(r.proposals) == 0 && r.commits.allFinal()
+	if told := len(d.untold) == 0 && (!d.hasLeft || followed); told || time.Since(d.since) > windUpFor {
 		_ = r.record(ctx, &api.ForgeReport{WoundUp: true})
 	}
 }

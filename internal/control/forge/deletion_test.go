@@ -62,3 +62,23 @@ func TestAStatusGetsANewDescriptionInTheSameColour(t *testing.T) {
 		}
 	})
 }
+
+func TestACommitThatHasSetOutIsFollowedToItsEndAfterTheSourceIsRemoved(t *testing.T) {
+	onEachForge(t, func(t *testing.T, w *world) {
+		s := w.newService("app")
+		atGate, waiting := s.merge("at_gate"), s.merge("dropped")
+		s.Deleted, s.Forge.Abandoned, s.Forge.FormerSource = true, []string{atGate, waiting}, s.Spec.Source
+		s.elect()
+		for _, step := range []struct{ stage, colour string }{{"at_gate", "yellow"}, {"live", "green"}} {
+			s.move(atGate, step.stage)
+			time.Sleep(2 * windUpFor)
+			w.expect(atGate, step.colour)
+			s.change(func() {
+				if s.woundUp != (step.stage == "live") {
+					t.Errorf("while it is %s, wound up is %v", step.stage, s.woundUp)
+				}
+			})
+		}
+		w.expect(waiting, "grey")
+	})
+}

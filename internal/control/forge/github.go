@@ -1,10 +1,12 @@
 package forge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 	"strings"
+	"unicode"
 
 	"github.com/google/go-github/v93/github"
 
@@ -35,9 +37,19 @@ var gitHubStates = map[state]string{queued: "pending", running: "pending", succe
 
 func (g gitHub) setStatus(ctx context.Context, commit string, s status) error {
 	_, _, err := g.api.Repositories.CreateStatus(ctx, g.owner, g.repo, commit, github.RepoStatus{
-		State: new(gitHubStates[s.state]), Context: &s.name, Description: &s.description, TargetURL: unlessEmpty(s.link),
+		State: new(gitHubStates[s.state]), Context: &s.name, Description: new(withoutEmoji(s.description)), TargetURL: unlessEmpty(s.link),
 	})
 	return err
+}
+
+// withoutEmoji replaces the characters above U+FFFF. GitHub refuses a status whose description has any.
+func withoutEmoji(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r > 0xFFFF {
+			return unicode.ReplacementChar
+		}
+		return r
+	}, text)
 }
 
 func unlessEmpty(text string) *string {
@@ -91,36 +103,92 @@ func (g gitHub) editPullRequest(ctx context.Context, pr *pullRequest, body strin
 	return err
 }
 
-const enableAutoMerge = `mutation($input: EnablePullRequestAutoMergeInput!) { enablePullRequestAutoMerge(input: $input) { clientMutationId } }`
+const (
+	enableAutoMerge  = `mutation($input: EnablePullRequestAutoMergeInput!) { enablePullRequestAutoMerge(input: $input) { clientMutationId } }`
+	disableAutoMerge = `mutation($input: DisablePullRequestAutoMergeInput!) { disablePullRequestAutoMerge(input: $input) { clientMutationId } }`
+	enqueue          = `mutation($input: EnqueuePullRequestInput!) { enqueuePullRequest(input: $input) { clientMutationId } }`
+	dequeue          = `mutation($input: DequeuePullRequestInput!) { dequeuePullRequest(input: $input) { clientMutationId } }`
+	askIfQueued      = `query($id: ID!) { node(id: $id) { ... on PullRequest { isInMergeQueue } } }`
+)
 
 // mergeWhenChecksPass uses GraphQL, since the REST API can only merge at once.
 func (g gitHub) mergeWhenChecksPass(ctx context.Context, pr *pullRequest) error {
-	method := g.src.Forge.AutoMerge
-	input := map[string]string{"pullRequestId": pr.nodeID, "expectedHeadOid": pr.head, "mergeMethod": strings.ToUpper(method)}
-	err := g.mutate(ctx, enableAutoMerge, input)
-	if err == nil || !strings.Contains(err.Error(), "clean status") {
-		return err
+	method := strings.ToUpper(g.src.Forge.AutoMerge)
+	err := g.mutate(ctx, enableAutoMerge, map[string]string{"pullRequestId": pr.nodeID, "expectedHeadOid": pr.head, "mergeMethod": method})
+	switch {
+	case says(err, "clean status"): // GitHub refuses to wait when there is nothing left to wait for.
+		err = g.mergeNow(ctx, pr)
+	case says(err, "auto merge is not allowed"): // That is a repository's default. Each poll then looks at the checks instead.
+		err = g.mergeIfClean(ctx, pr)
 	}
-	// GitHub refuses to wait when there is nothing left to wait for.
-	_, _, err = g.api.PullRequests.Merge(ctx, g.owner, g.repo, int(pr.number), "", &github.PullRequestOptions{SHA: pr.head, MergeMethod: method})
+	if resultOf(err) == Refused {
+		if queued, _ := g.isQueued(ctx, pr); queued {
+			return nil
+		}
+	}
 	return err
 }
 
-const disableAutoMerge = `mutation($input: DisablePullRequestAutoMergeInput!) { disablePullRequestAutoMerge(input: $input) { clientMutationId } }`
+func says(err error, words string) bool {
+	return err != nil && strings.Contains(strings.ToLower(err.Error()), words)
+}
 
-func (g gitHub) cancelMerge(ctx context.Context, pr *pullRequest) error {
-	if !pr.willMerge {
-		return nil
+func (g gitHub) mergeIfClean(ctx context.Context, pr *pullRequest) error {
+	current, _, err := g.api.PullRequests.Get(ctx, g.owner, g.repo, int(pr.number)) // A list leaves the mergeable state out.
+	if state := current.GetMergeableState(); err != nil || state != "clean" && state != "has_hooks" {
+		return err
 	}
-	return g.mutate(ctx, disableAutoMerge, map[string]string{"pullRequestId": pr.nodeID})
+	return g.mergeNow(ctx, pr)
+}
+
+// mergeNow goes through the branch's merge queue, if it has one.
+func (g gitHub) mergeNow(ctx context.Context, pr *pullRequest) error {
+	_, _, err := g.api.PullRequests.Merge(ctx, g.owner, g.repo, int(pr.number), "", &github.PullRequestOptions{SHA: pr.head, MergeMethod: g.src.Forge.AutoMerge})
+	if says(err, "merge queue") {
+		return g.mutate(ctx, enqueue, map[string]string{"pullRequestId": pr.nodeID, "expectedHeadOid": pr.head})
+	}
+	return err
+}
+
+// cancelMerge also takes the pull request out of the merge queue. One that is queued no longer shows that it is to be merged.
+func (g gitHub) cancelMerge(ctx context.Context, pr *pullRequest) error {
+	var err error
+	if pr.willMerge {
+		err = g.mutate(ctx, disableAutoMerge, map[string]string{"pullRequestId": pr.nodeID})
+	}
+	return cmp.Or(err, g.leaveQueue(ctx, pr)) // It may have been queued since it was listed.
+}
+
+func (g gitHub) leaveQueue(ctx context.Context, pr *pullRequest) error {
+	if queued, err := g.isQueued(ctx, pr); !queued {
+		return err
+	}
+	return g.mutate(ctx, dequeue, map[string]string{"id": pr.nodeID})
+}
+
+func (g gitHub) isQueued(ctx context.Context, pr *pullRequest) (bool, error) {
+	var data struct{ Node struct{ IsInMergeQueue bool } }
+	err := g.ask(ctx, askIfQueued, map[string]any{"id": pr.nodeID}, &data)
+	if says(err, "'isinmergequeue' doesn't exist") { // This server is older than merge queues.
+		return false, nil
+	}
+	return data.Node.IsInMergeQueue, err
 }
 
 func (g gitHub) mutate(ctx context.Context, mutation string, input map[string]string) error {
-	request, err := g.api.NewRequest(ctx, http.MethodPost, g.graphQL, map[string]any{"query": mutation, "variables": map[string]any{"input": input}})
+	return g.ask(ctx, mutation, map[string]any{"input": input}, new(any))
+}
+
+// ask makes a GraphQL call, and decodes the data of its answer.
+func (g gitHub) ask(ctx context.Context, query string, variables map[string]any, data any) error {
+	request, err := g.api.NewRequest(ctx, http.MethodPost, g.graphQL, map[string]any{"query": query, "variables": variables})
 	if err != nil {
 		return err
 	}
-	var answer struct{ Errors []struct{ Message string } }
+	answer := struct {
+		Data   any
+		Errors []struct{ Message string }
+	}{Data: data}
 	if _, err := g.api.Do(request, &answer); err != nil || len(answer.Errors) == 0 {
 		return err
 	}

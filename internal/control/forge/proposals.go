@@ -73,10 +73,17 @@ func (r *Reporter) lookAtProposals(svc *api.ServiceRecord) {
 func (r *Reporter) proposalTasks() (tasks []task) {
 	for _, branch := range slices.Sorted(maps.Keys(r.proposals)) {
 		if p := r.proposals[branch]; time.Since(p.polledAt) >= p.pollEvery {
-			tasks = append(tasks, task{pullRequests, p.polledAt, &p.retry, func(ctx context.Context) error { return r.follow(ctx, p) }})
+			tasks = append(tasks, task{p.priority(), p.polledAt, &p.retry, func(ctx context.Context) error { return r.follow(ctx, p) }})
 		}
 	}
 	return tasks
+}
+
+func (p *proposal) priority() priority {
+	if p.pollEvery == 0 || p.State != api.Proposal_STATE_OPEN || p.ObsoleteBecause != "" {
+		return pullRequests
+	}
+	return polls
 }
 
 // follow takes the next steps with one proposal.

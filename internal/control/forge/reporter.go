@@ -25,6 +25,8 @@ const (
 	// After each failure in a row, the pause before the next call doubles, up to maxBackoff. The pause before the same call is
 	// made again goes further, so that one which the forge will never accept costs little.
 	firstBackoff, maxBackoff, maxTaskBackoff = time.Second, 30 * time.Second, 10 * time.Minute
+	// A budget that has been too small for longShortage is a trouble. A burst of commits is worked off sooner.
+	longShortage = 15 * time.Minute
 )
 
 // A Leader is what a Reporter needs from the controller. Its methods fail once the controller no longer leads.
@@ -60,6 +62,8 @@ type Reporter struct {
 	deletion  *deletion
 	// site has the failures of the latest calls, whatever they were about.
 	site retry
+	// shortSince is when important work began to wait for the budget, if some has ever since.
+	shortSince time.Time
 	// recordedTrouble is what the log says is wrong.
 	recordedTrouble string
 	behind          atomic.Int64
@@ -78,7 +82,9 @@ type task struct {
 type priority int
 
 const (
+	// pullRequests is for one that has to be opened, changed or closed, and polls for the later looks at it.
 	pullRequests priority = iota
+	polls
 	badNews
 	goodNews
 	// The rest are made only with calls that are to spare.
@@ -86,6 +92,8 @@ const (
 	firstStatuses
 	progress
 )
+
+func (p priority) important() bool { return p < repeats }
 
 // A retry follows the failures in a row of some call.
 type retry struct {
@@ -150,14 +158,26 @@ func (r *Reporter) work(ctx context.Context, until time.Time) {
 	defer func() { r.behind.Store(r.commits.behind()) }()
 	slices.SortStableFunc(tasks, func(a, b task) int { return cmp.Or(cmp.Compare(a.priority, b.priority), a.since.Compare(b.since)) })
 	for _, t := range slices.DeleteFunc(tasks, func(t task) bool { return !t.retry.due() }) {
+		if !r.site.due() {
+			return
+		} else if !t.priority.important() {
+			r.shortSince = time.Time{}
+		}
+		if !r.Budget.allows(r, t.priority) {
+			if t.priority.important() {
+				r.shortSince = cmp.Or(r.shortSince, time.Now())
+			}
+			return
+		}
 		// A leader that has been deposed must not overwrite what its successor has said.
-		if !r.site.due() || !r.Budget.allows(t.priority < repeats) || r.leader.Confirm(ctx) != nil {
+		if r.leader.Confirm(ctx) != nil {
 			return
 		}
 		if r.note(t, t.do(ctx)); time.Now().After(until) {
 			return
 		}
 	}
+	r.shortSince = time.Time{}
 }
 
 // errNotRecorded is a failure of the log, which says nothing about the forge.
@@ -219,7 +239,15 @@ func (r *Reporter) trouble() string {
 	for _, c := range r.commits.byID {
 		all = append(all, c.retry.trouble)
 	}
-	return cmp.Or(r.site.trouble, slices.Max(append(all, "")))
+	return cmp.Or(r.site.trouble, slices.Max(append(all, "")), r.shortage())
+}
+
+func (r *Reporter) shortage() string {
+	if r.shortSince.IsZero() || time.Since(r.shortSince) < longShortage {
+		return ""
+	}
+	return fmt.Sprintf("the services that share the token in secret %s need more calls than source.forge.calls_per_hour allows, so statuses are late: "+
+		"give some of them a token of another account", r.Source.Forge.TokenSecret)
 }
 
 func (r *Reporter) record(ctx context.Context, report *api.ForgeReport) error {

@@ -33,6 +33,8 @@ func (s state) final() bool { return s >= succeeded }
 type status struct {
 	state                   state
 	name, description, link string
+	// underWay means that the commit goes on even if the service has left its branch.
+	underWay bool
 }
 
 // checksum is never zero. It leaves out the link, since a new address for the dashboard is not worth a call for every old commit.
@@ -44,6 +46,7 @@ func (s status) checksum() uint32 {
 // often, such as waves and counts of hosts. The link leads to those.
 func statusOf(where *api.GetCommitResponse, dashboard string) status {
 	s := status{name: statusName(where.Service), link: dashboardLink(dashboard, where.Service, where.Commit.Id)}
+	s.underWay = where.Stage == fleet.CommitRollingOut || where.Stage == fleet.CommitAtGate
 	if s.state, s.description = describe(where); len(s.description) > maxDescriptionBytes {
 		s.description = fleet.Clip(s.description, maxDescriptionBytes-len("...")) + "..."
 	}
@@ -65,33 +68,40 @@ func describe(where *api.GetCommitResponse) (state, string) {
 	explanation, _, _ := strings.Cut(where.Explanation, "\n")
 	c := where.Commit
 	switch where.Stage {
-	case "ignored":
+	case fleet.CommitIgnored:
 		return noStatus, ""
-	case "waiting", "building":
+	case fleet.CommitWaiting, fleet.CommitBuilding:
 		return queued, "Building"
-	case "built", "staged":
+	case fleet.CommitBuilt, fleet.CommitStaged:
 		return running, "Built, and waiting for its turn"
-	case "canary":
+	case fleet.CommitOnCanaries:
 		return running, "On canaries"
-	case "rolling_out":
+	case fleet.CommitRollingOut:
 		return running, "Rolling out" + firstStageBehind(where, " in stage ")
-	case "at_gate":
+	case fleet.CommitAtGate:
 		return running, "At the gate" + firstStageBehind(where, " of stage ")
-	case "held":
+	case fleet.CommitHeld:
 		if c.Hold.GetReason() == api.Hold_REASON_LOST { // Its author should hear of it now, and not only once it is a culprit.
 			return failed, "Held: " + explanation
 		}
 		return running, "Held: " + explanation
-	case "live":
+	case fleet.CommitWithdrawn: // An operator's reason is not for everybody either.
+		return running, "Withdrawn: it goes out again with the next commit"
+	case fleet.CommitUnknown:
+		if where.Reason == api.CommitState_REASON_DECISIONS_LOST {
+			return noStatus, "" // The forge heard of the decisions that were lost, so it knows better.
+		}
+		return running, "Unknown: " + explanation
+	case fleet.CommitLive:
 		return succeeded, "Live"
-	case "reverted":
+	case fleet.CommitReverted:
 		if because, _, _ := strings.Cut(c.CulpritBecause, "\n"); because != "" {
 			return failed, fmt.Sprintf("Reverted by %s: %s", fleet.Short(c.RevertedBy), because)
 		}
 		return failed, "Reverted: " + explanation
-	case "failed":
+	case fleet.CommitFailed:
 		return failed, "Failed: " + explanation
-	case "dropped":
+	case fleet.CommitDropped:
 		return cancelled, "Dropped: " + explanation
 	}
 	return running, explanation
@@ -99,7 +109,7 @@ func describe(where *api.GetCommitResponse) (state, string) {
 
 func firstStageBehind(where *api.GetCommitResponse, prefix string) string {
 	for _, stage := range where.Stages {
-		if stage.State != "live" {
+		if stage.State != fleet.CommitLive {
 			return prefix + stage.Name
 		}
 	}

@@ -26,22 +26,11 @@ func explainHold(svc *state.Service, e *judge.Entry) string {
 		return "it has been freed, and ships with the next build that passes"
 	}
 	for _, id := range e.Lacks {
-		if other := svc.Line().Entry(svc.CommitByID(id)); other != nil && (other.Hold.GetGuard() != api.Hold_GUARD_UNSPECIFIED || other == heldFromBefore(svc, e)) {
+		if other := svc.Line().Entry(svc.CommitByID(id)); other != nil && (other.Hold.GetGuard() != api.Hold_GUARD_UNSPECIFIED || other == svc.HeldFromBefore(e)) {
 			return fmt.Sprintf("it must not overtake commit %[1]s: see `fleetwave where %[1]s`", fleet.Short(id))
 		}
 	}
 	return "it must not overtake an earlier commit"
-}
-
-// heldFromBefore returns a commit that an entry lacks and must wait for, because it was left out while the service still allowed that.
-// It returns nil if there is none.
-func heldFromBefore(svc *state.Service, e *judge.Entry) *judge.Entry {
-	for _, id := range e.Lacks {
-		if other := svc.Line().Entry(svc.CommitByID(id)); other.HoldReason() == api.Hold_REASON_LOST && !fleet.HoldsCommits(svc.Spec.Source) && state.Unpushed(e) {
-			return other
-		}
-	}
-	return nil
 }
 
 // whatEndsAHold says, on a line of its own, what becomes of a commit that has lost a round. It is empty for any other.

@@ -16,11 +16,11 @@ func (s statusReader) Times(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	if c.Ignored || c.Dropped && c.Shipped == nil {
 		return times
 	}
-	r := runningCarrier(svc, c)
+	r := svc.RunningCarrier(c)
 	if c.ShippedIn != "" {
 		_, r, _ = s.state.FindRollout(c.ShippedIn)
 	} else if r == nil {
-		r = lastCarrier(svc, c)
+		r = svc.LastCarrier(c)
 	}
 	until := cmp.Or(c.Shipped, svc.CommitByID(c.RevertedBy).GetSeen(), now)
 	// The phases are counted from the last to the first. What happened before the commit was seen does not count: a revert's tree
@@ -51,17 +51,4 @@ func (s statusReader) Times(now *api.Stamp, svc *state.Service, c *api.Commit) *
 		spend(&times.BuildMs, built.BuildTookMs)
 	}
 	return times
-}
-
-// lastCarrier returns the newest rollout of the first stage that had a commit, or nil.
-func lastCarrier(svc *state.Service, c *api.Commit) *api.Rollout {
-	for _, r := range slices.Backward(svc.Rollouts) {
-		if r.Accepted.GetFleetMs() < c.Seen.GetFleetMs() {
-			break
-		}
-		if r.StageIndex == 0 && r.ToSeq >= c.Seq && svc.ContentsOf(r.Release).Has(c) {
-			return r
-		}
-	}
-	return nil
 }

@@ -50,10 +50,10 @@ func TestACommitIsLiveOnlyWhileTheStableReleaseHasIt(t *testing.T) {
 		ship         *api.StartRolloutRequest
 		older, newer string
 	}{
-		"an older commit":       {&api.StartRolloutRequest{Commit: "older"}, "live", "held"},
-		"an older build":        {&api.StartRolloutRequest{Build: statetest.BuildID("older")}, "live", "held"},
+		"an older commit":       {&api.StartRolloutRequest{Commit: "older"}, "live", "withdrawn"},
+		"an older build":        {&api.StartRolloutRequest{Build: statetest.BuildID("older")}, "live", "withdrawn"},
 		"the same build":        {&api.StartRolloutRequest{Build: statetest.BuildID("newer")}, "live", "live"},
-		"a build from a folder": {&api.StartRolloutRequest{Build: statetest.BuildID("folder")}, "held", "held"},
+		"a build from a folder": {&api.StartRolloutRequest{Build: statetest.BuildID("folder")}, "unknown", "unknown"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newGateRig(t, &api.RolloutStage{})
@@ -68,11 +68,11 @@ func TestACommitIsLiveOnlyWhileTheStableReleaseHasIt(t *testing.T) {
 					t.Errorf("want %s, and got %v", want, got)
 				}
 			}
-			if strings.Contains(r.waitingFor(), "lacks commit newer") != (c.newer == "held") {
+			if strings.Contains(r.waitingFor(), "lacks commit newer") != (c.newer != "live") {
 				t.Errorf("the service waits for %q", r.waitingFor())
 			}
 			r.shipEach("next")
-			if got := r.whereIs("newer").Stage; c.newer == "held" && got == "live" {
+			if got := r.whereIs("newer").Stage; c.newer != "live" && got == "live" {
 				t.Error("it is live again, though only the first stage has it")
 			}
 			if r.awaitStages("next", "next", "next"); r.whereIs("newer").Stage != "live" {

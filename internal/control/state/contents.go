@@ -109,6 +109,30 @@ func (r Contents) lostTipFollows(c *api.Commit) bool {
 	return carrier != nil && carrier.Release.Sequence < r.release.Sequence && r.svc.Build(carrier.Release.Build).GetRecovered() == nil
 }
 
+// CannotTell reports whether the release may have a commit, although Has denies that.
+func (r Contents) CannotTell(c *api.Commit) bool {
+	return r.lostTipMayFollow(c) || r.mayBeMadeByHandFrom(c)
+}
+
+// lostTipMayFollow reports whether the release was built from a commit that a restore has lost, and c may be among its ancestors. Those
+// were all on the branch when a builder first read it again, so a commit that came in a later push is none of them.
+func (r Contents) lostTipMayFollow(c *api.Commit) bool {
+	if r.tip != nil || r.release.GetCommit() == "" || c.Dropped || slices.Contains(r.release.Without, c.Id) || r.Has(c) {
+		return false
+	}
+	recovered := r.svc.Build(r.release.Build).GetRecovered()
+	if recovered == nil {
+		return false
+	}
+	first := slices.IndexFunc(r.svc.Commits, func(other *api.Commit) bool { return other.Seen.GetFleetMs() > recovered.FleetMs })
+	return first < 0 || c.Seen.GetFleetMs() <= r.svc.Commits[first].Seen.GetFleetMs()
+}
+
+// mayBeMadeByHandFrom reports whether the release was shipped from a folder after c had shipped, as a hotfix is.
+func (r Contents) mayBeMadeByHandFrom(c *api.Commit) bool {
+	return r.release != nil && r.tip == nil && r.release.Commit == "" && c.ShippedIn != ""
+}
+
 // mayHave is Has, but also true of a dropped commit that may have been an ancestor of a dropped tip.
 func (r Contents) mayHave(c *api.Commit) bool {
 	for earlier := r.tip; earlier.GetDropped(); earlier = r.svc.Commit(earlier.Seq - 1) {

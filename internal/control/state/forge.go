@@ -144,16 +144,15 @@ func (s *State) takeForgeReport(svc *Service, report *api.ForgeReport) {
 	}
 }
 
-// leaveForgeWithSource comes before a file without a source drops the service's commits.
+// leaveForgeWithSource comes before a file without a source drops the service's waiting commits. Those that have set out go on, and so
+// the forge is kept informed of them.
 func (s *State) leaveForgeWithSource(svc *Service) {
 	if svc.Forge == nil {
 		return
 	}
+	firstSeq := svc.Forge.FirstSeq
 	if s.leaveForge(svc); svc.ForgeLeft != nil {
-		svc.ForgeLeft.FormerSource, svc.ForgeLeft.FirstSeq = svc.Spec.Source, svc.ShippedSeq
-	}
-	for _, c := range svc.Commits {
-		c.ForgeChecksum = 0
+		svc.ForgeLeft.FormerSource, svc.ForgeLeft.FirstSeq = svc.Spec.Source, firstSeq
 	}
 }
 
@@ -161,7 +160,14 @@ func (s *State) leaveForgeWithSource(svc *Service) {
 // its reverts are no longer wanted. The token is kept until then.
 func (s *State) leaveForge(svc *Service) {
 	if svc.Forge == nil && svc.HasLeftForge() {
-		return // It has lost its source, and the forge is still being told.
+		// It has lost its source, and the forge is still being told. Some of its commits may have arrived since.
+		if left := svc.ForgeLeft; left != nil {
+			left.SinceIndex, left.Abandoned = s.data.Index, slices.DeleteFunc(left.Abandoned, func(id string) bool {
+				c := svc.CommitByID(id)
+				return c != nil && svc.StateOf(c, noActivity{}).Stage == fleet.CommitLive
+			})
+		}
+		return
 	}
 	if svc.ForgeLeft = nil; svc.Forge == nil {
 		return

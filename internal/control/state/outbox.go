@@ -84,6 +84,9 @@ func (s *State) completeNotices(svc *Service) {
 			notice.FleetMs = max(1, s.data.Now.FleetMs)
 			if ofCommit {
 				notice.Culprit, notice.LandAgain = proto.CloneOf(svc.CommitByID(notice.Commit)), LandAgain(svc.RevertedWith(notice.Commit))
+				if notice.Culprit != nil {
+					notice.Culprit.State = svc.StateOf(svc.CommitByID(notice.Commit), noActivity{})
+				}
 			}
 		}
 		if ofCommit && notice.Culprit == nil || notice.Rollout != "" && !kept[notice.Rollout] {

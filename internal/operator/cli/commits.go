@@ -75,7 +75,7 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, ti
 			return err
 		}
 		switch stage := found.GetStage(); {
-		case (stage == "live" || stage == "ignored") && !branchesRead:
+		case (stage == fleet.CommitLive || stage == fleet.CommitIgnored) && !branchesRead:
 			unread := a.unreadBranch(ctx, found, began)
 			if branchesRead = unread == ""; branchesRead {
 				continue // A builder may have found it there just now.
@@ -83,9 +83,9 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, ti
 				lastProblem = unread
 				a.notef("The commit is %s.", lastStage)
 			}
-		case stage == "live" || stage == "ignored":
+		case stage == fleet.CommitLive || stage == fleet.CommitIgnored:
 			return a.show(found, func() { a.printCommit(found) })
-		case stage == "failed" || stage == "dropped" || stage == "reverted" || stage == "held" && found.Commit.GetCulpritBecause() != "":
+		case willNotShip(found):
 			a.show(found, func() { a.printCommit(found) })
 			return &exitError{code: ExitRolledBack}
 		case connect.CodeOf(err) == connect.CodeNotFound:
@@ -110,6 +110,17 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, ti
 	}
 	return &exitError{ExitUnknown,
 		fmt.Errorf("stopped waiting for commit %s, which was %s", short(request.Commit), stageName(lastStage))}
+}
+
+// willNotShip reports whether a commit goes no further unless somebody does something about it.
+func willNotShip(found *api.GetCommitResponse) bool {
+	switch found.GetStage() {
+	case fleet.CommitFailed, fleet.CommitDropped, fleet.CommitReverted:
+		return true
+	case fleet.CommitHeld, fleet.CommitWithdrawn:
+		return found.Commit.GetCulpritBecause() != ""
+	}
+	return false
 }
 
 // unreadBranch says why a commit may yet turn up in a service that follows another branch of its repository, or is empty.
@@ -170,7 +181,7 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	if run := commit.GetCanary(); run != nil {
 		t.add("Canaries", describeCanaryRun(run))
 	}
-	if commit.GetCulpritBecause() != "" && found.Stage == "live" {
+	if commit.GetCulpritBecause() != "" && found.Stage == fleet.CommitLive {
 		t.add("Culprit", "it shipped with its fix: "+commit.CulpritBecause)
 	}
 	if found.Rollout != "" {
@@ -188,9 +199,9 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 			millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))
 	}
 	a.printf("%s", t)
-	if len(commit.GetFailedOn()) > 0 && found.Stage == "reverted" {
+	if len(commit.GetFailedOn()) > 0 && found.Stage == fleet.CommitReverted {
 		a.printf("\nSee `fleetwave logs build %s --service %s`.", short(commit.Id), found.Service)
-	} else if len(commit.GetFailedOn()) > 0 && found.Stage != "live" {
+	} else if len(commit.GetFailedOn()) > 0 && found.Stage != fleet.CommitLive {
 		which := short(commit.Id)
 		if oneOfSeveral {
 			which += " --service " + found.Service
@@ -202,6 +213,9 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 // liveOn counts the canaries apart, since they are busy with other builds even when all is well.
 func liveOn(found *api.GetCommitResponse) string {
 	text := fmt.Sprintf("%d of %s", found.LiveHosts-found.LiveCanaryHosts, count(found.HostCount-found.CanaryHosts, "host"))
+	if found.UnknownHosts > 0 {
+		text += fmt.Sprintf(" for certain, and perhaps on %d more", found.UnknownHosts)
+	}
 	if found.CanaryHosts > 0 {
 		text += fmt.Sprintf(", not counting the %d that are canaries", found.CanaryHosts)
 	}
@@ -291,21 +305,14 @@ func (a *app) commitsCommand() *cobra.Command {
 	var limit uint32
 	c := command("commits SERVICE", "List a service's newest commits, with the newest last",
 		a.connected(func(ctx context.Context, args []string) error {
-			list, err := a.client.ListCommits(ctx, &api.ListCommitsRequest{Service: args[0], Limit: limit, Newest: true})
+			list, err := a.client.ListCommits(ctx, &api.ListCommitsRequest{Service: args[0], Limit: limit, Newest: true, WithStates: true})
 			if err != nil {
 				return err
 			}
-			service, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: args[0]})
-			if err != nil {
-				return err
-			}
-			bars := map[string]string{}
-			for _, bar := range service.Barred {
-				bars[bar.Build] = bar.Reason
-			}
-			t := newTable("COMMIT", "SEEN", "BUILD", "SUBJECT", "STATE")
+			t := newTable("COMMIT", "SEEN", "BUILD", "STAGE", "SUBJECT", "DETAIL")
 			for _, c := range list.Commits {
-				t.add(short(c.Id), briefly(c.Seen), short(c.Build), shorten(c.Subject, min(maxSubjectWidth, screenColumns()/3)), commitState(c, bars[c.Build]))
+				subject := shorten(c.Subject, min(maxSubjectWidth, screenColumns()/4))
+				t.add(short(c.Id), briefly(c.Seen), short(c.Build), stageName(c.State.GetStage()), subject, briefReason(c))
 			}
 			return a.show(list, func() {
 				a.printf("%s", t.oneLineEach("`fleetwave where COMMIT`", "BUILD"))
@@ -318,45 +325,60 @@ func (a *app) commitsCommand() *cobra.Command {
 	return a.onService(c)
 }
 
-func commitState(c *api.Commit, barredBecause string) string {
+// briefReason words the reason for a commit's state in a list, where its summary would be too long.
+func briefReason(c *api.Commit) string {
+	switch c.State.GetReason() {
+	case api.CommitState_REASON_IGNORED:
+		return "ignored: it changes nothing under source.paths"
+	case api.CommitState_REASON_DROPPED, api.CommitState_REASON_DROPPED_AFTER_SHIPPING:
+		return "no longer on the branch"
+	case api.CommitState_REASON_REVERTED:
+		return briefRevert(c)
+	case api.CommitState_REASON_SHIPPED:
+		if c.CulpritBecause != "" {
+			return "culprit, shipped with its fix in " + c.State.Rollout
+		} else if c.Shipped != nil {
+			return fmt.Sprintf("shipped in %s, after %s", c.State.Rollout, between(c.Seen, c.Shipped))
+		}
+	case api.CommitState_REASON_CULPRIT, api.CommitState_REASON_CULPRIT_BEING_REVERTED:
+		return briefBlame(c)
+	case api.CommitState_REASON_HELD, api.CommitState_REASON_LOST_ROUND:
+		if c.Hold != nil {
+			return holdState(c)
+		}
+	case api.CommitState_REASON_ON_TRIAL:
+		return "on trial"
+	case api.CommitState_REASON_FAILED:
+		if len(c.FailedOn) > 0 {
+			return "did not build"
+		}
+	case api.CommitState_REASON_AWAITS_TRAIN:
+		if len(c.Without) > 0 {
+			return "built without " + fleet.ShortIDs(c.Without)
+		}
+		return "built"
+	}
+	return c.State.GetSummary()
+}
+
+func briefRevert(c *api.Commit) string {
 	switch {
-	case c.Dropped:
-		return "dropped by a force push"
-	case c.RevertedBy != "" && c.CulpritBecause != "":
+	case c.CulpritBecause != "":
 		return "culprit, reverted by " + short(c.RevertedBy)
 	case c.RevertedWith != "":
 		return fmt.Sprintf("reverted by %s with the culprit %s: land it again", short(c.RevertedBy), short(c.RevertedWith))
-	case c.RevertedBy != "":
-		return "reverted by " + short(c.RevertedBy)
-	case c.Ignored:
-		return "ignored: it changes nothing under source.paths"
-	case c.CulpritBecause != "" && c.Revert.GetRefusal() != "":
-		return "culprit, not reverted " + certainty(c)
-	case c.CulpritBecause != "" && c.Revert.GetProposal().GetUrl() != "":
-		return "culprit, revert proposed in " + c.Revert.Proposal.Url
-	case c.CulpritBecause != "":
-		return "culprit " + certainty(c)
-	case c.ShippedIn != "":
-		return fmt.Sprintf("shipped in %s, after %s", c.ShippedIn, between(c.Seen, c.Shipped))
-	case c.Hold != nil:
-		return holdState(c)
-	case len(c.Without) > 0 && len(c.FailedOn) > 0:
-		return "did not build, even without " + short(c.Without[0])
-	case len(c.Without) > 0:
-		return "waiting to ship without " + short(c.Without[0])
-	case c.BuildFailure != "":
-		return "did not build"
-	case barredBecause != "" && (c.Canary == nil || c.Canary.Result == api.CanaryRun_RESULT_PASSED):
-		return "barred: " + barredBecause
-	case c.Canary != nil:
-		return "canary run " + canaryResult(c.Canary) + inTrial(c.Canary)
-	case c.Build != "":
-		return "built"
-	case len(c.FailedOn) > 0:
-		return "did not build at the first try, on " + c.FailedOn[0]
-	default:
-		return "not built yet"
 	}
+	return "reverted by " + short(c.RevertedBy)
+}
+
+func briefBlame(c *api.Commit) string {
+	switch {
+	case c.Revert.GetRefusal() != "":
+		return "culprit, not reverted " + certainty(c)
+	case c.Revert.GetProposal().GetUrl() != "":
+		return "culprit, revert proposed in " + c.Revert.Proposal.Url
+	}
+	return "culprit " + certainty(c)
 }
 
 // certainty says how sure it is that a culprit is one.

@@ -80,7 +80,7 @@ func serviceTable(services []*api.ServiceStatus, problems []diagnosis.Problem, n
 			if s.Excluded != nil {
 				healthy += fmt.Sprintf(", %d excluded", s.Excluded.Count)
 			}
-			t.add(s.Service, short(s.StableBuild), short(s.StableCommit), healthy, s.QueuedCommits, serviceState(s, problems, nowMs)+describeOldPrograms(s.Health.GetOldPrograms()))
+			t.add(s.Service, short(s.StableBuild), short(cmp.Or(s.StableBuiltFrom, s.StableCommit)), healthy, s.QueuedCommits, serviceState(s, problems, nowMs)+describeOldPrograms(s.Health.GetOldPrograms()))
 		}
 	}
 	return t
@@ -123,7 +123,9 @@ func serviceState(s *api.ServiceStatus, problems []diagnosis.Problem, nowMs int6
 
 func describePending(p *api.PendingSettings) string {
 	outlook := "go out with the next rollout"
-	if p.RollOut {
+	if p.RollOut && p.Frozen {
+		outlook = "wait until the service is thawed"
+	} else if p.RollOut {
 		outlook = "will roll out by themselves"
 	}
 	if p.WithdrawnWith != "" {
@@ -147,7 +149,10 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 	t.add("State", serviceState(s, problems, nowMs)+describeOldPrograms(s.Health.GetOldPrograms()))
 	addStages(t, s.Stages)
 	if s.StableBuild != "" && len(s.Stages) == 0 {
-		t.add("Stable", describeRelease(&api.Release{Build: s.StableBuild, Commit: s.StableCommit}))
+		t.add("Stable", describeRelease(&api.Release{Build: s.StableBuild, Commit: s.StableCommit, BuiltFrom: s.StableBuiltFrom, Without: s.StableWithout}))
+	}
+	if s.StableBuiltFrom != "" || slices.ContainsFunc(s.Stages, func(stage *api.StageStatus) bool { return stage.StableBuiltFrom != "" }) {
+		t.add("", "A build that leaves commits out is not of the branch. Get its source with `git fetch origin '+refs/fleetwave/*:refs/fleetwave/*'`.")
 	}
 	if r := s.Rollout; r.GetEnding() != nil {
 		t.addf("Last rollout", "%s, which ended at %s: %s", r.Id, when(r.Ending.Ended), outcome(r))
@@ -178,7 +183,7 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 		t.addf("Suspect", "%s (%s): it failed where the branch without it did not, and is on trial", short(c.Id), c.Subject)
 	}
 	for _, c := range s.Culprits {
-		t.addf("Culprit", "%s (%s): %s", short(c.Id), c.Subject, commitState(c, ""))
+		t.addf("Culprit", "%s (%s): %s", short(c.Id), c.Subject, briefReason(c))
 	}
 	for _, c := range s.Held {
 		t.addf("Held", "%s (%s): %s; see `fleetwave where %[1]s`", short(c.Id), c.Subject, strings.TrimPrefix(holdState(c), "held: "))

@@ -19,10 +19,10 @@ func isNewLeader(p Problem) bool { return p.Title == newLeader.Title }
 
 // silentHosts returns one problem for the silent hosts of all services, since a host usually belongs to several.
 func silentHosts(services []*api.ServiceStatus) []Problem {
-	p := Problem{Kind: Stuck, Subject: "hosts", Next: "start the agent, or take the host out of the count with " + excludeCommand}
+	p := Problem{Kind: Stuck, Subject: "hosts", Next: "start the agent"}
 	// The services of which no host reports, whose rollout cannot finish, and whose next rollout could not succeed.
 	var unseen, rolling, blocked []string
-	var names, late []string
+	var names, late, counted []string
 	var total uint32
 	for _, s := range services {
 		silent := s.Health.GetSilent()
@@ -35,7 +35,10 @@ func silentHosts(services []*api.ServiceStatus) []Problem {
 			return []Problem{newLeader}
 		}
 		p.Services, p.Grave = append(p.Services, s.Service), p.Grave || blocks
-		if blocks || s.Overdue.GetSilent() > 0 {
+		stillCounted := slices.DeleteFunc(slices.Concat(silent.GetNames(), s.Overdue.GetSilentNames()), func(name string) bool {
+			return slices.Contains(s.Excluded.GetNames(), name)
+		})
+		if counted = append(counted, stillCounted...); len(stillCounted) > 0 && (blocks || s.Overdue.GetSilent() > 0) {
 			p.Order = "exclude"
 		}
 		names = slices.Concat(names, silent.GetNames(), s.Overdue.GetSilentNames(), s.Unreturned.GetNames())
@@ -65,7 +68,10 @@ func silentHosts(services []*api.ServiceStatus) []Problem {
 
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	total = max(total, uint32(len(names)))
-	p.Hosts = names[:min(len(names), maxNamed)]
+	// To exclude a host that is already out of the count would change nothing.
+	if counted = slices.Compact(slices.Sorted(slices.Values(counted))); len(counted) > 0 {
+		p.Hosts, p.Next = counted[:min(len(counted), maxNamed)], p.Next+", or take the host out of the count with "+excludeCommand
+	}
 	p.Title = "Host " + list(names, total) + " is silent"
 	why := "Its agent does not report: the machine may be off, frozen or cut off"
 	if total > 1 {

@@ -30,6 +30,8 @@ type PullRequest struct {
 	MergedAs string
 	// AutoMerge is how it is to be merged when its checks pass.
 	AutoMerge string
+	// Queued means that it is in GitHub's merge queue.
+	Queued bool
 }
 
 // A Forge serves both sites' APIs. Hold its lock to use its fields.
@@ -42,6 +44,8 @@ type Forge struct {
 	DeleteBranch func(branch string)
 	// ChecksPassed makes GitHub refuse to wait for them.
 	ChecksPassed bool
+	// MergeQueue gives the branch on GitHub one, and NoAutoMerge leaves the repository's setting for that off.
+	MergeQueue, NoAutoMerge bool
 
 	mux *http.ServeMux
 }
@@ -150,6 +154,8 @@ func (f *Forge) serveGitHub() {
 	f.handle("POST"+repo+"/statuses/{commit}", func(c call) (int, any) {
 		if !slices.Contains([]string{"error", "failure", "pending", "success"}, c.text("state")) || len([]rune(c.text("description"))) > 140 {
 			return http.StatusUnprocessableEntity, message("Validation Failed")
+		} else if strings.ContainsFunc(c.text("description"), func(r rune) bool { return r > 0xFFFF }) {
+			return http.StatusUnprocessableEntity, message("description doesn't accept 4-byte Unicode")
 		}
 		f.Statuses[c.PathValue("commit")] = Status{c.text("state"), c.text("context"), c.text("description"), c.text("target_url")}
 		return http.StatusCreated, c.body
@@ -167,27 +173,65 @@ func (f *Forge) serveGitHub() {
 		c.pr.Body, c.pr.Closed = c.text("body"), c.pr.Closed || c.text("state") == "closed"
 		return http.StatusOK, show(c.pr)
 	})
+	f.handle("GET"+repo+"/pulls/{number}", func(c call) (int, any) {
+		shown := show(c.pr)
+		if shown["mergeable_state"] = "unstable"; f.ChecksPassed {
+			shown["mergeable_state"] = "clean"
+		}
+		return http.StatusOK, shown
+	})
 	f.handle("PUT"+repo+"/pulls/{number}/merge", func(c call) (int, any) {
-		if !f.ChecksPassed || c.text("sha") != f.Head(c.pr.Branch) {
+		if f.MergeQueue {
+			return http.StatusMethodNotAllowed, message("Changes must be made through the merge queue")
+		}
+		// A check that is not required does not keep a pull request from being merged.
+		if !f.NoAutoMerge && !f.ChecksPassed || c.text("sha") != f.Head(c.pr.Branch) {
 			return http.StatusMethodNotAllowed, message("Pull Request is not mergeable")
 		}
 		c.pr.Closed, c.pr.MergedAs = true, c.text("sha")
 		return http.StatusOK, object{"merged": true}
 	})
 	f.handle("POST /api/graphql", func(c call) (int, any) {
-		input := call{body: c.body["variables"].(object)["input"].(object)}
-		number, _ := strconv.Atoi(input.text("pullRequestId"))
-		if pr := f.PullRequests[number-1]; strings.Contains(c.text("query"), "disablePullRequestAutoMerge") {
-			pr.AutoMerge = ""
-			return http.StatusOK, object{"data": object{}}
-		} else if !f.ChecksPassed && input.text("expectedHeadOid") == f.Head(pr.Branch) {
-			pr.AutoMerge = strings.ToLower(input.text("mergeMethod"))
-			return http.StatusOK, object{"data": object{}}
+		data, refusal := f.answerGraphQL(c.text("query"), call{body: c.body["variables"].(object)})
+		if refusal != "" {
+			return http.StatusOK, object{"errors": []object{message(refusal)}}
 		}
-		return http.StatusOK, object{"errors": []object{message("Pull request Pull request is in clean status")}}
+		return http.StatusOK, object{"data": data}
 	})
 	f.handle("GET"+repo+"/git/ref/heads/{branch...}", f.showBranch)
 	f.handle("DELETE"+repo+"/git/refs/heads/{branch...}", f.deleteBranch)
+}
+
+func (f *Forge) answerGraphQL(query string, input call) (data object, refusal string) {
+	if fields, isMutation := input.body["input"].(object); isMutation {
+		input.body = fields
+	}
+	number, _ := strconv.Atoi(input.text("pullRequestId") + input.text("id"))
+	switch pr := f.PullRequests[number-1]; {
+	case strings.Contains(query, "isInMergeQueue"):
+		return object{"node": object{"isInMergeQueue": pr.Queued}}, ""
+	case strings.Contains(query, "disablePullRequestAutoMerge"):
+		pr.AutoMerge = ""
+	case strings.Contains(query, "dequeuePullRequest") && pr.Queued && input.text("id") != "":
+		pr.Queued = false
+	case strings.Contains(query, "dequeuePullRequest"):
+		return nil, "Pull request is not in the queue"
+	case pr.Queued:
+		return nil, "Pull request is already in the queue"
+	case input.text("expectedHeadOid") != f.Head(pr.Branch):
+		return nil, "Head branch was modified"
+	case strings.Contains(query, "enqueuePullRequest"):
+		pr.Queued = true
+	case f.NoAutoMerge:
+		return nil, "Pull request Auto merge is not allowed for this repository"
+	case !f.ChecksPassed:
+		pr.AutoMerge = strings.ToLower(input.text("mergeMethod"))
+	case f.MergeQueue:
+		pr.Queued = true
+	default:
+		return nil, "Pull request Pull request is in clean status"
+	}
+	return object{}, ""
 }
 
 func (f *Forge) serveGitLab() {

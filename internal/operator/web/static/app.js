@@ -38,7 +38,7 @@ function render() {
     $('stale').hidden = !stale;
     show($('stale'), staleWarning());
     // A panel covers that warning, and so has its own.
-    for (const warning of document.querySelectorAll('.outdated')) show(warning, staleWarning());
+    for (const warning of document.querySelectorAll('.outdated')) show(warning, panelWarning());
     show($('services'), serviceList(state.services ?? [], state.problems, state.service));
     show($('main'), page(stale ? state.currentAt : began));
     drawMap();
@@ -133,10 +133,11 @@ async function readDetail() {
     if (chosen && rollout.service !== service) return moveToOwnService(rollout);
     const live = rollout?.id === status.rollout?.id;
     const carried = live ? 0 : Math.min(rollout.toSeq - rollout.fromSeq, maxCommits);
+    const inFull = {withTimes: true, withStates: true};
     const [{rollouts}, {commits, times = []}, {barred}, troubled, failed, build] = await Promise.all([
       call('ListRollouts', {service, limit: maxRollouts}),
-      live ? call('ListCommits', {service, newest: true, limit: maxCommits, withTimes: true})
-        : carried > 0 ? call('ListCommits', {service, afterSeq: rollout.toSeq - carried, limit: carried, withTimes: true}) : {commits: []},
+      live ? call('ListCommits', {service, newest: true, limit: maxCommits, ...inFull})
+        : carried > 0 ? call('ListCommits', {service, afterSeq: rollout.toSeq - carried, limit: carried, ...inFull}) : {commits: []},
       call('GetService', {service}),
       live && call('ListHosts', {service, onlyTroubled: true, limit: maxHosts}),
       live && call('ListHosts', {service, onlyRestarted: true, limit: maxHosts}),
@@ -168,16 +169,28 @@ async function readShipped() {
 }
 
 let panel = null;
+const panelWarning = () => staleWarning() || panel?.failure && `This may be out of date: ${panel.failure}`;
+
 async function showPanel() {
   const dialog = $('found'), mine = panel = panelAt(here(), () => state.services ?? []);
-  const present = body => show(dialog, h('button.close', {'data-action': 'close'}, 'Close'), h('p.outdated', staleWarning()), body);
+  const present = body => show(dialog, h('button.close', {'data-action': 'close'}, 'Close'), h('p.outdated', panelWarning()), body);
   if (!mine) return dialog.close();
   dialog.replaceChildren();
   present(h('p.quiet', 'Looking…'));
   if (!dialog.open) dialog.showModal();
+  let hasContents = false;
   do {
-    const body = await mine.read().catch(error => h('p', sentence(error.message)));
-    if (panel === mine) present(body);
+    try {
+      const body = await mine.read();
+      hasContents = true;
+      mine.failure = '';
+      if (panel === mine) present(body);
+    } catch (error) {
+      // What was read before an outage stays, under a warning. It goes only if the fleet answers that it is no longer to be shown.
+      hasContents &&= !['not_found', 'permission_denied'].includes(error.code);
+      mine.failure = hasContents && error.message;
+      if (panel === mine && !hasContents) present(h('p', sentence(error.message)));
+    }
     do await new Promise(done => setTimeout(done, panelEveryMs)); while (document.hidden);
   } while (mine.follows && panel === mine);
 }

@@ -13,45 +13,29 @@ export const canaryResults = {
 
 export const partInTrial = run => run.round > 0 && `${run.control ? 'The control' : 'The suspect'}, in round ${run.round} of a trial`;
 
-// A commit counts as shipped once the first stage has it. furthestStage names the last stage that does, unless all do.
-export function furthestStage(c, stages) {
-  const furthest = stages.findLast(stage => +stage.stableSeq >= +c.seq && !stage.stableWithout.includes(c.id));
-  return furthest !== stages.at(-1) && furthest?.name;
-}
+const tones = {
+  live: 'good', failed: 'bad', reverted: 'bad', held: 'warn', withdrawn: 'warn', unknown: 'warn',
+  waiting: 'idle', built: 'idle', dropped: 'idle', ignored: 'idle', not_reached: 'idle',
+};
 
-const carries = (rollout, c) => rollout && +c.seq <= +rollout.toSeq && !rollout.release.without.includes(c.id);
+// stageBadge shows the fleet's word for a commit's stage. The page never works one out for itself.
+export const stageBadge = stage => badge([tones[stage] ?? 'busy', sentence(stage.replaceAll('_', ' '))]);
 
-function commitState(c, rollout, barred, stage, suspect) {
-  if (c.revertedBy) return ['bad', c.culpritBecause ? 'Culprit, reverted' : 'Reverted'];
-  if (c.culpritBecause && c.shipped && !stage) return ['good', 'Shipped with its fix'];
-  if (c.culpritBecause && !c.shipped) return ['bad', c.culpritProvedBy.length ? 'Culprit' : 'Likely culprit'];
-  if (suspect) return ['warn', 'Suspect, on trial'];
-  if (c.dropped) return ['idle', 'Dropped'];
-  if (c.hold && !c.shipped) return ['warn', 'Held'];
-  if (c.ignored) return ['idle', 'Not this service\'s'];
-  if (c.shipped) return stage ? ['busy', `As far as ${stage}`] : ['good', 'Shipped'];
-  if (barred && !c.canary) return ['bad', 'Barred'];
-  if (c.failedOn.length) return ['bad', 'Build failed'];
-  if (carries(rollout, c)) return rollout.ending ? ['warn', 'Held'] : ['busy', 'Rolling out'];
-  if (c.canary?.result === 'RESULT_FAILED') return ['warn', 'Failed on canaries'];
-  if (c.canary && !c.canary.ended) return ['busy', 'On canaries'];
-  return ['idle', c.build ? 'Built, queued' : 'Queued'];
-}
-
-function remark(c) {
-  if (c.revertedBy) return ['Reverted by ', commitLink(c.revertedBy), c.culpritBecause && `: ${c.culpritBecause}`];
-  if (c.hold?.needs.length && !c.culpritBecause) return ['Waits for ', commitLink(c.hold.needs[0])];
-  return sentence(c.holdOrder?.reason || c.revert?.refusal || c.culpritBecause || c.buildFailure || c.firstFailure);
+// remark gives the reason for a commit's stage, unless the commit is simply taking its course.
+function remark({state, shipped, culpritBecause}) {
+  if (state?.stage === 'live') return culpritBecause ? `Shipped with its fix: ${culpritBecause}` : shipped && `Shipped at ${clock(shipped)}`;
+  const routine = ['REASON_IN_ROLLOUT', 'REASON_BUILDING', 'REASON_ON_CANARIES', 'REASON_PREFETCHING', 'REASON_AWAITS_TRAIN'];
+  return state && !routine.includes(state.reason) && sentence(state.summary);
 }
 
 // steps returns the time that a commit has spent on each step, as `fleetwave where` gives it. The times were read ageMs ago, so
 // the step that is under way counts on from there. A run on the canaries is a part of the queue.
-function steps(c, times, shown, ageMs, now) {
+function steps(c, times, ageMs, now) {
   if (!times || c.ignored || c.dropped && !c.shipped) return Array(5).fill(null);
   const spent = {build: +times.buildMs, queue: +times.queueMs, rollout: +times.transferMs + +times.startMs + +times.bakeMs};
   let open = null;
   if (!c.shipped && !c.revertedBy) {
-    open = spent.rollout > 0 && carries(shown, c) && !shown.ending ? 'rollout' : spent.build > 0 && !c.built ? 'build' : 'queue';
+    open = c.state?.stage === 'rolling_out' ? 'rollout' : spent.build > 0 && !c.built ? 'build' : 'queue';
     spent[open] += ageMs;
   }
   const cell = (ms, underWay) => underWay ? h('b.open', duration(ms)) : ms > 0 && duration(ms);
@@ -62,7 +46,7 @@ function steps(c, times, shown, ageMs, now) {
   ];
 }
 
-export function commitsCard(status, rollout, {commits, times, barred, ageMs}, now) {
+export function commitsCard(status, rollout, {commits, times, ageMs}, now) {
   if (!commits.length) return null;
   const leftOut = release => release?.without.length ?? 0;
   const carried = rollout?.toSeq > 0 ? Math.max(0, rollout.toSeq - rollout.fromSeq - leftOut(rollout.release) + leftOut(rollout.previous)) : 0;
@@ -73,9 +57,7 @@ export function commitsCard(status, rollout, {commits, times, barred, ageMs}, no
         (commits.length >= maxCommits ? `; only the newest ${maxCommits} are listed` : ''),
       table(['Commit', 'Subject', 'Merged', 'Build', 'Queue', '(Canary)', 'Rollout', 'In all', 'State'], commits.map((c, i) => [
         commitLink(c.id), [c.subject, h('span.quiet', ` · ${c.author}`), h('span.why.clipped', remark(c))], c.seen && clock(c.seen),
-        ...steps(c, times[i], rollout, ageMs, now),
-        badge(commitState(c, rollout, barred.some(bar => bar.build === c.build), furthestStage(c, status.stages),
-          status.suspects.some(suspect => suspect.id === c.id)))]).reverse())));
+        ...steps(c, times[i], ageMs, now), c.state && stageBadge(c.state.stage)]).reverse())));
 }
 
 const hourMs = 3600_000, dayMs = 24 * hourMs;

@@ -1,11 +1,11 @@
 // The panels that open over a page. Each reads what it needs, and returns its elements.
 
 import {call, readLog} from './api.js';
-import {canaryResults} from './commits.js';
+import {canaryResults, stageBadge} from './commits.js';
 import {h, badge, bar, table} from './dom.js';
 import {bytes, clock, count, duration, number, sentence, short} from './format.js';
 import {hostsFound} from './hosts.js';
-import {commitLink, commitLinks, link} from './place.js';
+import {builtCommit, commitLink, commitLinks, link} from './place.js';
 import {rolloutState} from './rollouts.js';
 
 const minHashLength = 4, maxWordsAsked = 200;
@@ -67,7 +67,9 @@ const programLog = async ({service, host}) =>
 
 async function commitWithLog({service, commit}) {
   const found = await call('GetCommit', {service, commit});
-  const [log, hosts] = await Promise.all([readLog({service: found.service, commit: found.commit.id}), hostsNamedIn(found)]);
+  // The log comes from a store, and the commit is worth showing while none answers.
+  const reading = readLog({service: found.service, commit: found.commit.id}).catch(error => sentence(error.message));
+  const [log, hosts] = await Promise.all([reading, hostsNamedIn(found)]);
   return h('section', commitFound(found),
     hosts.length > 0 && h('p.links', 'The program\'s log on', hosts.map(host => h('a', {href: link({service: found.service, host})}, host))),
     h('h3', 'Build log'), logView(log));
@@ -82,8 +84,6 @@ async function hostsNamedIn({service, explanation, commit}) {
   return hosts.map(host => host.node.name);
 }
 
-const words = name => sentence(name.replaceAll('_', ' '));
-
 const someNames = hosts => hosts.names.join(', ') + (hosts.count > hosts.names.length ? ' and others' : '');
 
 function commitFound(found, moreLinks) {
@@ -91,18 +91,17 @@ function commitFound(found, moreLinks) {
   const times = [[canary ? 'Queue and canaries' : 'Queue', 'queue', 'fetching'], ['Build', 'build', 'stored'], ['Transfer', 'transfer', 'staged'],
     ['Start-up', 'start', 'starting'], ['Bake', 'bake', 'healthy']]
     .map(([name, field, colour]) => ({name, colour, ms: +found[field + 'Ms']}));
-  const tones = {live: 'good', failed: 'bad', held: 'warn', dropped: 'idle', reverted: 'bad', ignored: 'idle', not_reached: 'idle'};
-  const state = name => badge([tones[name] ?? 'busy', words(name)]);
-  return h('section', h('h2', 'Commit ', h('code', short(commit.id)), state(found.stage)),
+  return h('section', h('h2', 'Commit ', h('code', short(commit.id)), stageBadge(found.stage)),
     h('p', h('b', commit.subject), h('br'), h('span.quiet', `${commit.author}, in ${service}`)),
     h('p.lines', sentence(found.explanation), found.hostCount > 0 && h('span.quiet',
-      ` (live on ${number(found.liveHosts - found.liveCanaryHosts)} of ${count(found.hostCount - found.canaryHosts, 'host')})`)),
+      ` (live on ${number(found.liveHosts - found.liveCanaryHosts)} of ${count(found.hostCount - found.canaryHosts, 'host')}`,
+      found.unknownHosts > 0 && `, and perhaps on ${number(found.unknownHosts)} more`, ')')),
     found.lacks.length > 0 && h('p', 'Without ', commitLinks(found.lacks, service), ': that release lacks these earlier commits, which are held.'),
     found.returning && h('div.note.warn', `It was rolled back, and still serves on ${count(found.returning.count, 'host')}: ${someNames(found.returning)}.`),
     found.unreturned && h('div.note.warn', `It may still be serving on ${count(found.unreturned.count, 'silent host')}: ${someNames(found.unreturned)}.`),
     canary && h('p.lines', `Canary run on group ${canary.group} `, badge(canaryResults[canary.result]), ' ',
       !found.explanation.includes(canary.reason) && sentence(canary.reason)),
-    found.stages.length > 0 && h('p.links', found.stages.map(s => h('span', {title: s.waitingFor}, `${s.name} `, state(s.state)))),
+    found.stages.length > 0 && h('p.links', found.stages.map(s => h('span', {title: s.waitingFor}, `${s.name} `, stageBadge(s.state)))),
     !['reverted', 'dropped', 'ignored'].includes(found.stage) && [
       bar(times.map(t => [t.colour, t.ms]), times.reduce((sum, t) => sum + t.ms, 0)),
       h('div.figures', times.map(t => h('div', h('b', duration(t.ms)), h('span', h('i.swatch.' + t.colour), t.name))))],
@@ -128,7 +127,7 @@ async function difference({service, from, to}) {
     table(['', 'From', 'To'], [
       ['Rollout', choice('from', a), choice('to', b)],
       both('Build', r => h('code', short(r.build))),
-      both('Commit', r => r.commit ? commitLink(r.commit) : 'shipped by hand'),
+      both('Commit', r => r.commit ? builtCommit(r) : 'shipped by hand'),
       both('Size', r => [bytes(r.sizeBytes), r === b.release && growth !== 0 &&
         h('span.quiet', ` (${bytes(Math.abs(growth))} ${growth > 0 ? 'larger' : 'smaller'})`)])]),
     h('h3', 'Settings'),

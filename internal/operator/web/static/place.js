@@ -23,5 +23,8 @@ export function go(address) {
 export const commitLink = (id, service = here().service) =>
   h('a', {href: service === here().service ? over({commit: id}) : link({service, commit: id})}, h('code', id.slice(0, 8)));
 export const commitLinks = (ids, service) => ids.map((id, i) => [i > 0 && ', ', commitLink(id, service)]);
+// builtCommit names the commit that a release was really built from. One that leaves commits out is not on the branch.
+export const builtCommit = ({commit, builtFrom, without}, service) => builtFrom
+  ? [commitLink(builtFrom, service), ', which is ', commitLink(commit, service), ' without ', commitLinks(without, service)] : commitLink(commit, service);
 export const hostLink = name => h('a', {href: over({find: name})}, name);
 export const logLink = (service, host) => h('a', {href: link({service, host})}, 'Log');
