@@ -29,7 +29,7 @@ func (control) FindTarget(ctx context.Context, req *api.FindTargetRequest) (*api
 			return nil, err
 		}
 	}
-	if err := rights.Require(caller(ctx), api.Role_ROLE_DEPLOY, cmd.Service); err != nil {
+	if err := checkMayOrder(ctx, cmd.Service); err != nil {
 		return nil, err
 	}
 	cmd.By = caller(ctx).GetName()
