@@ -120,3 +120,34 @@ func TestNoStageBeginsBeforeAHostHasMovedToItsOwn(t *testing.T) {
 	rejected(l, &api.Command{Kind: &api.Command_EnterStage{EnterStage: enter}}, "yet to move")
 	rejected(l, &api.Command{Kind: &api.Command_RollOutSettings{RollOutSettings: l.Svc().SettingsRevision}}, "yet to move")
 }
+
+func TestARewordedCommitMendsOnlyIfItWasMergedAfterTheRollback(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after []string
+		fork          string
+		mended        bool
+	}{
+		"a fix":                          {nil, []string{"fix"}, "live", true},
+		"a commit from before":           {[]string{"early"}, nil, "live", false},
+		"either that or a fix":           {[]string{"early"}, []string{"fix"}, "live", false},
+		"either the bad commit or a fix": {nil, []string{"fix"}, "sound", false},
+	} {
+		l := withLive(t)
+		for _, id := range c.before {
+			observe(l, titled(id, id))
+		}
+		l.Time += time.Second
+		rollBackLatest(l)
+		l.Time += time.Second
+		for _, id := range c.after {
+			observe(l, titled(id, id))
+		}
+		for _, id := range []string{"reworded", "retitled"} {
+			reworded := titled(id, id)
+			reworded.Repeats = true
+			if forcePush(l, c.fork, reworded); (l.Svc().CheckMended() == nil) != c.mended {
+				t.Errorf("once %s has been %s, the answer is %v", name, id, l.Svc().CheckMended())
+			}
+		}
+	}
+}

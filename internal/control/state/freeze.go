@@ -154,11 +154,30 @@ func (svc *Service) CheckMended() error {
 		}
 		return StaysOut(c)
 	}
-	if slices.ContainsFunc(commits, dealtWith) || slices.ContainsFunc(svc.Queue(), mergedSince) {
+	if slices.ContainsFunc(commits, dealtWith) || slices.ContainsFunc(svc.Queue(), mergedSince) || svc.hasRewordedMerge(newest, svc.bars[release.Build].Made) {
 		return nil
 	}
 	return reject(Conflict, "nothing has been merged, held or reverted since commit %s of %s was rolled back, so its fault would ship again: "+
 		"thaw once `fleetwave commits %[2]s` shows the fix or, if none is needed, run `fleetwave thaw %[2]s --ship-again`", fleet.Short(newest.Id), svc.Name())
+}
+
+// hasRewordedMerge reports whether a commit that was merged after a rollback is still on the branch under another title. Nothing records
+// which commit each repeats, so that is certain only if there are more repeats than earlier commits for them to stand for.
+func (svc *Service) hasRewordedMerge(rolledBack *api.Commit, at *api.Stamp) bool {
+	var repeats, droppedEarlier, droppedLater int
+	for _, c := range svc.Commits {
+		switch {
+		case c.Seq <= rolledBack.Seq && !rolledBack.Dropped: // No force push has reached back so far since.
+		case !c.Dropped && c.Repeats && !c.Ignored && c.Seq > rolledBack.Seq:
+			repeats++
+		case !c.Dropped || c.Repeats && c.Seq > rolledBack.Seq:
+		case c.Seq > rolledBack.Seq && c.Seen.GetFleetMs() >= at.FleetMs:
+			droppedLater++
+		default:
+			droppedEarlier++
+		}
+	}
+	return droppedLater > 0 && repeats > droppedEarlier
 }
 
 // hotfix returns the release that hosts run or are getting, if the service ships from a branch and that has no commit with these bytes.

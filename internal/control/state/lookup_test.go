@@ -172,3 +172,15 @@ func TestARollbackDuringAnUploadMustNameItsRollout(t *testing.T) {
 	l.Register("next")
 	l.Must(rollbackBy(&api.RollbackRequest{Rollout: sound}))
 }
+
+func TestAPausedRolloutCannotBePromoted(t *testing.T) {
+	l := New(t, 10, &api.Policy{WavesPercent: []float64{10, 100}, BakeMs: 60_000})
+	id := opened(l, "v1")
+	l.Must(&api.Command{Kind: &api.Command_ReachWave{ReachWave: &api.ReachWave{Rollout: id}}})
+	l.Must(aimed(l, steering(api.SteerRequest_ACTION_PAUSE)))
+	rejected(l, aimed(l, steering(api.SteerRequest_ACTION_PROMOTE)), "is paused")
+	l.Must(aimed(l, steering(api.SteerRequest_ACTION_RESUME)))
+	rejected(l, open(id, 1), "has not baked")
+	l.Must(aimed(l, steering(api.SteerRequest_ACTION_PROMOTE)))
+	l.Must(open(id, 1))
+}

@@ -64,6 +64,11 @@ func historyTable(rollouts []*api.Rollout) string {
 	return t.oneLineEach("`fleetwave show ROLLOUT`", "TOOK", "SETTINGS", "BY", "COMMIT")
 }
 
+// changesNothing reports whether a rollout is of the very release that its stage had, so that it only checks the hosts' health.
+func changesNothing(r *api.Rollout) bool {
+	return r.Previous.GetId() != "" && r.Previous.Id == r.Release.GetId()
+}
+
 func outcome(r *api.Rollout) string {
 	switch {
 	case r.Ending == nil:
@@ -74,6 +79,8 @@ func outcome(r *api.Rollout) string {
 		return "succeeded" + inStage(r) + ", then withdrawn by " + r.Withdrawal.OrderedBy
 	case r.HostCount == 0: // It is known only from the hosts' goal.
 		return "succeeded" + inStage(r) + " before a restore"
+	case changesNothing(r):
+		return fmt.Sprintf("changed nothing; succeeded on %d/%d%s", r.Ending.HealthyCount, r.HostCount, inStage(r))
 	case len(r.Ending.Excluded) > 0:
 		return fmt.Sprintf("succeeded on %d/%d%s, with others excluded", r.Ending.HealthyCount, r.HostCount, inStage(r))
 	default:

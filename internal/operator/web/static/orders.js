@@ -3,6 +3,7 @@
 import {call} from './api.js';
 import {$, h, show} from './dom.js';
 import {count, short} from './format.js';
+import {inLastWave} from './rollouts.js';
 
 const build = id => h('code', short(id));
 const steer = action => r => ({rollout: r.id, action});
@@ -16,6 +17,17 @@ function afterUndoing({release, previous}) {
   return previous.build === release.build && previous.id !== release.id ? `the earlier settings of ${brief(previous)}` : brief(previous);
 }
 
+const amount = ({hosts, percent}) => hosts || `${percent}%`;
+
+// pace says how many hosts go back at a time.
+function pace({maxUnavailable: total, maxUnavailablePerRack: perRack}) {
+  const bounds = [total && `${amount(total)} at a time`, perRack && `${amount(perRack)} at a time in each rack`].filter(Boolean);
+  return bounds.length ? `, at most ${bounds.join(' and ')}. That can take until the rollback's deadline.` : ' at once, with no waves.';
+}
+
+const whoGoesBack = ({hostCount, stages, canaries}) => `All ${count(hostCount, 'host')}` + (stages.length ? ` of ${stages.join(' and ')}` : '') +
+  (canaries ? `, and ${canaries === 1 ? 'the canary' : `the ${canaries} canaries`},` : '');
+
 const freezes = ' The service stays frozen until someone thaws it.';
 
 // Each order is about a subject, which has a service or else a host. Its role is deploy unless it says otherwise. If it changes what
@@ -23,11 +35,13 @@ const freezes = ' The service stays frozen until someone thaws it.';
 const orders = {
   pause: {
     label: 'Pause', method: 'Steer', request: steer('ACTION_PAUSE'),
-    explain: r => [['No further wave opens for build ', build(r.release.build), '. The rollout\'s deadline still runs.']],
+    explain: r => [[inLastWave(r)
+      ? ['Every host has been told to run build ', build(r.release.build), ', and keeps it. The rollout cannot succeed until it is resumed.']
+      : ['No further wave opens for build ', build(r.release.build), '.'], ' The rollout\'s deadline still runs.']],
   },
   resume: {
     label: 'Resume', method: 'Steer', request: r => ({...steer('ACTION_RESUME')(r), pausedBy: r.pausedBy, pause: r.pause || undefined}),
-    explain: r => [['The rollout of build ', build(r.release.build), ' goes on to its next wave.']],
+    explain: r => [['The rollout of build ', build(r.release.build), inLastWave(r) ? ' can succeed once its last bake is over.' : ' goes on to its next wave.']],
   },
   promote: {
     label: 'Promote', method: 'Steer', request: r => ({...steer('ACTION_PROMOTE')(r), wave: r.waves.length}),
@@ -45,13 +59,14 @@ const orders = {
     request: r => ({service: r.service, rollout: r.id, stage: r.stage}),
     explain: r => [
       [r.ending ? 'This withdraws build ' : 'This ends the running rollout of build ', build(r.release.build),
-        r.settingsOnly || r.release.build === r.previous?.build ? ' with its new settings.' : ', and bars it from running again.'],
+        r.settingsOnly || r.release.build === r.previous?.build ? ' with its new settings.' : ', and bars it from running again.',
+        r.laterBuilds.length > 0 && [' It also takes back and bars what came after it: ', r.laterBuilds.map((id, i) => [i ? ', build ' : 'build ', build(id)]), '.']],
       [r.previous
-        ? [`All ${count(r.hostCount, 'host')}${r.stage && ` of ${r.stage}`} go back to `, build(r.previous.build),
-          r.previous.settingsRevision !== r.release.settingsRevision && ', with the earlier settings and the newest secrets,', ' at once, with no waves.']
+        ? [`${whoGoesBack(r)} go back to `, build(r.previous.build),
+          r.previous.settingsRevision !== r.release.settingsRevision && ' with the earlier settings and the newest secrets', pace(r.policy)]
         : h('b', 'There is no earlier build, so the hosts will run nothing.'),
-      r.stage && ' So does any other stage that has this release, or a later one.',
-      !r.ending && ' If the rollout succeeds first, it is withdrawn.',
+      r.stage && ' So does any other stage that gets this release, or a later one, meanwhile.',
+      !r.ending && (r.previous ? ' If the rollout succeeds first, it is withdrawn.' : ' If the rollout succeeds first, this order is refused.'),
       ' A service with a source then stays frozen until someone thaws it. One that is shipped by hand is not frozen.'],
     ],
   },

@@ -35,4 +35,29 @@ export function toUndo(rollout, history) {
   return rollout && (first?.previous || !rollout.ending) ? {...rollout, previous: first.previous} : null;
 }
 
-export const inEarlyBake = r => Boolean(r.waves.at(-1)?.reached) && r.waves.length < r.policy.wavesPercent.length;
+// reachOfRollback adds to a rollout what else its rollback touches: the later builds that are barred with it, the stages and hosts
+// that go back, and the policy under which they do.
+export function reachOfRollback(r, status, {history, policy}) {
+  const standing = [status.rollout, ...history].filter(other => other && !other.withdrawal && (!other.ending || succeeded(other)));
+  const buildsOf = isOne => standing.map(other => other.release).filter(isOne).map(release => release.build);
+  const earlier = buildsOf(release => +release.sequence <= +r.release.sequence);
+  const laterBuilds = [...new Set(buildsOf(release => +release.sequence > +r.release.sequence))].filter(build => !earlier.includes(build));
+  const hasIt = stage => standing.some(other => other.stage === stage.name && +other.release.sequence >= +r.release.sequence);
+  const stages = status.stages.filter(hasIt);
+  return {
+    ...r, laterBuilds, stages: stages.map(stage => stage.name), policy: policy ?? r.policy, canaries: status.canaries?.hosts ?? 0,
+    hostCount: stages.length > 1 ? stages.reduce((sum, stage) => sum + stage.hosts, 0) : r.hostCount,
+  };
+}
+
+// lastUndone returns a success that was withdrawn after a rollout had ended or been withdrawn, or else that rollout.
+export function lastUndone(rollout, history) {
+  const at = r => +(r.withdrawal?.committed ?? r.ending.ended).fleetMs;
+  return rollout.ending ? history.filter(r => r.withdrawal).reduce((last, r) => at(r) > at(last) ? r : last, rollout) : rollout;
+}
+
+// changesNothing says that a rollout was of the release that its hosts ran already.
+export const changesNothing = r => Boolean(repeats(r));
+
+export const inLastWave = r => r.waves.length === r.policy.wavesPercent.length;
+export const inEarlyBake = r => Boolean(r.waves.at(-1)?.reached) && !inLastWave(r);

@@ -8,7 +8,7 @@ import {mapCard, phases, sizeOf, split} from './map.js';
 import {orderButton} from './orders.js';
 import {commitLink, commitLinks, link, over} from './place.js';
 import {affecting, holdsUp, problemList, serviceState} from './problems.js';
-import {causes, inEarlyBake, onlyRotates, rolloutState, succeeded, toUndo, undoable} from './rollouts.js';
+import {causes, changesNothing, inEarlyBake, lastUndone, onlyRotates, reachOfRollback, rolloutState, succeeded, toUndo, undoable} from './rollouts.js';
 
 export function servicePage({status, problems, rollout, detail, shipped, now}) {
   const live = rollout?.id === status.rollout?.id, {service} = status;
@@ -17,16 +17,16 @@ export function servicePage({status, problems, rollout, detail, shipped, now}) {
   const subject = undone ? undoable(status, detail.history) : rollout;
   const runs = status.health?.returning ? 'Returning to' : 'Runs';
   const top = h('div.title', h('h1', service), badge(live ? serviceState(status, problems) : rolloutState(rollout)),
-    live ? buttons(status, detail.history) : h('a.buttons', {href: link({service})}, 'Back to what is happening now'),
+    live ? buttons(status, detail) : h('a.buttons', {href: link({service})}, 'Back to what is happening now'),
     h('span.about', {id: 'about'}, subject ? about(subject, live && runs) : status.stableBuild && [`${runs} build `, h('code', short(status.stableBuild))],
       rollout && [(subject || status.stableBuild) && ' · ', h('a', {href: over({logs: 'hosts'})}, 'Logs')]));
-  const notes = h('div.notes', live && liveNotes(status, problems, now), rollout && verdict(rollout, live), missingDetail(detail));
+  const notes = h('div.notes', live && liveNotes(status, problems, now), rollout && verdict(live ? lastUndone(rollout, detail.history) : rollout, rollout, live), missingDetail(detail));
   const story = rollout && timelineCard(rollout, detail.build, now), history = historyCard(detail.history, rollout);
   // A status names only a few of the missing hosts, whereas the history has them all.
   const missing = rollout && missingCard(detail.history.find(r => r.id === rollout.id && r.ending) ?? rollout);
   const commits = commitsCard(status, rollout, detail, now);
   if (!live) return [top, notes, commits, h('div.columns', h('div', story, missing), h('div', history))];
-  return [top, notes, progressCard(status), stagesCard(status, detail.history, now), commits, h('div.columns',
+  return [top, notes, progressCard(status), stagesCard(status, detail, now), commits, h('div.columns',
     h('div', troubledCard(status, detail), mapCard(status), plotCard(shipped, detail.commits, status.stages[0]), missing,
       barsCard(service, detail.barred)),
     h('div', story, canariesCard(status.canaries, now), history, bytesCard(status)))];
@@ -47,14 +47,19 @@ const about = (r, runs) => [
 
 const differenceLink = (r, label) => h('a', {href: over({from: r.previous.rollout, to: r.id})}, label);
 
+function rollbackOf(rollout, status, detail) {
+  const undone = toUndo(rollout, detail.history);
+  return undone && reachOfRollback(undone, status, detail);
+}
+
 // The buttons keep their order as rollouts come and go.
-function buttons(status, history) {
-  const r = status.rollout, running = r && !r.ending && r, target = undoable(status, history);
+function buttons(status, detail) {
+  const r = status.rollout, running = r && !r.ending && r, target = undoable(status, detail.history);
   return h('div.buttons', {id: 'orders'},
-    orderButton('pause', !r?.pausedBy && running), orderButton('promote', running && inEarlyBake(r) && r), orderButton('abort', running),
+    orderButton('pause', !r?.pausedBy && running), orderButton('promote', running && !r.pausedBy && inEarlyBake(r) && r), orderButton('abort', running),
     orderButton('freeze', !status.frozenBecause && {service: status.service}),
     // Just after a rollback, another would take out a build that has done nothing wrong. It gets neither a colour nor a key.
-    orderButton('rollback', toUndo(target, history), target && target !== r && !onlyRotates(r) ? {quiet: true} : {id: 'rollback'}));
+    orderButton('rollback', rollbackOf(target, status, detail), target && target !== r && !onlyRotates(r) ? {quiet: true} : {id: 'rollback'}));
 }
 
 const trafficTones = {good: 'good', bad: 'bad', undecided: 'idle'};
@@ -77,13 +82,14 @@ function liveNotes(status, problems, now) {
 }
 
 // verdict says how a rollout ended. On the live page that is history, so it has no colour.
-function verdict(r, live) {
+function verdict(r, latest, live) {
   const {ending, withdrawal} = r;
   if (!ending) return null;
-  const what = withdrawal ? `Withdrawn by ${withdrawal.orderedBy}` : succeeded(r) ? 'Succeeded' : `Rolled back ${causes[ending.cause] ?? ''}`;
+  const what = withdrawal ? `Withdrawn by ${withdrawal.orderedBy}` : !succeeded(r) ? `Rolled back ${causes[ending.cause] ?? ''}`
+    : changesNothing(r) ? 'Succeeded, and changed nothing' : 'Succeeded';
   const tone = live ? 'idle' : succeeded(r) && !withdrawal ? 'good' : 'bad';
   return h('div.note.' + tone, {id: 'verdict'},
-    h('span', live && ['The last rollout, of build ', h('code', short(r.release.build)), ': '], h('b', what),
+    h('span', live && [r === latest ? 'The last rollout, of build ' : 'The last rollback, of build ', h('code', short(r.release.build)), ': '], h('b', what),
       h('span.why', sentence(withdrawal?.reason ?? ending.reason))),
     h('small', withdrawal ? `at ${clock(withdrawal.committed)}` : `at ${clock(ending.ended)}, after ${duration(elapsed(r.accepted, ending.ended))}`));
 }
@@ -151,7 +157,8 @@ function bytesCard(status) {
       wan > 0 && [' Each region took in ', h('b', `${wan.toFixed(2)}×`), ' the build.']));
 }
 
-function stagesCard({service, stages, rollout, health}, history, now) {
+function stagesCard(status, detail, now) {
+  const {service, stages, rollout, health} = status, {history} = detail;
   const release = (build, commit) => [h('code', build.slice(0, 8)), commit && [h('span.quiet', ' from '), commitLink(commit)]];
   const inForce = stage => history.find(r => r.stage === stage.name && succeeded(r) && !r.withdrawal && !onlyRotates(r) && r.release.build === stage.stableBuild);
   const atGate = (stage, gate) => h('div.gate',
@@ -162,7 +169,7 @@ function stagesCard({service, stages, rollout, health}, history, now) {
   return stages.length > 0 && card('Stages', null, h('ol.stages', {id: 'stages'}, stages.map(stage => h('li',
     h('h3', stage.name, stage.rollout && stage.rollout === rollout?.id && badge(rolloutState(rollout)), h('small', count(stage.hosts, 'host'))),
     h('div.gate', h('span', stage.stableBuild ? [health?.returning ? 'Is to run ' : 'Runs ', release(stage.stableBuild, stage.stableCommit)] : 'Runs nothing yet'),
-      !stage.rollout && inForce(stage) && orderButton('rollback', toUndo(inForce(stage), history), {quiet: true})),
+      !stage.rollout && inForce(stage) && orderButton('rollback', rollbackOf(inForce(stage), status, detail), {quiet: true})),
     stage.waiting.length > 0 && h('div.scroll', h('p.quiet', 'At its gate'), stage.waiting.map(gate => atGate(stage, gate)))))));
 }
 
