@@ -258,7 +258,9 @@ type ApplyServiceRequest struct {
 	// For one of several services that are applied together: a digest of them all. An order with another digest is no repeat.
 	GroupDigest []byte `protobuf:"bytes,9100,opt,name=group_digest,json=groupDigest,proto3" json:"group_digest,omitempty"`
 	// Let the file take the home out of data, or drop a folder that only releases which were rolled back have had. No file is deleted.
-	AbandonData   bool `protobuf:"varint,8100,opt,name=abandon_data,json=abandonData,proto3" json:"abandon_data,omitempty"`
+	AbandonData bool `protobuf:"varint,8100,opt,name=abandon_data,json=abandonData,proto3" json:"abandon_data,omitempty"`
+	// The policy's bake_ms is meant to be zero. Otherwise zero stands for the default. In JSON, a bakeMs of 0 says the same.
+	NoBake        bool `protobuf:"varint,8400,opt,name=no_bake,json=noBake,proto3" json:"no_bake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *ApplyServiceRequest) GetGroupDigest() []byte {
 func (x *ApplyServiceRequest) GetAbandonData() bool {
 	if x != nil {
 		return x.AbandonData
+	}
+	return false
+}
+
+func (x *ApplyServiceRequest) GetNoBake() bool {
+	if x != nil {
+		return x.NoBake
 	}
 	return false
 }
@@ -8488,8 +8497,10 @@ type FinishCommitRequest struct {
 	ConflictsWith []string `protobuf:"bytes,521,rep,name=conflicts_with,json=conflictsWith,proto3" json:"conflicts_with,omitempty"`
 	// A digest of the commands that were run. The result does not count if the service has others by now.
 	CommandsDigest string `protobuf:"bytes,6300,opt,name=commands_digest,json=commandsDigest,proto3" json:"commands_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in BuildResult. The leader itself reports such a failure.
+	Overdue       bool `protobuf:"varint,8400,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishCommitRequest) Reset() {
@@ -8628,12 +8639,19 @@ func (x *FinishCommitRequest) GetCommandsDigest() string {
 	return ""
 }
 
+func (x *FinishCommitRequest) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\ffleetwave.v1\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\vfleet.proto\"\x06\n" +
-	"\x04Done\"\xc4\x02\n" +
+	"\x04Done\"\xde\x02\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\aservice\x18\x02 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12\x14\n" +
@@ -8642,7 +8660,8 @@ const file_control_proto_rawDesc = "" +
 	"\x13keep_others_changes\x18\xa8\x05 \x01(\bR\x11keepOthersChanges\x12,\n" +
 	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x00R\rifFileVersion\x88\x01\x01\x12\"\n" +
 	"\fgroup_digest\x18\x8cG \x01(\fR\vgroupDigest\x12\"\n" +
-	"\fabandon_data\x18\xa4? \x01(\bR\vabandonDataB\x12\n" +
+	"\fabandon_data\x18\xa4? \x01(\bR\vabandonData\x12\x18\n" +
+	"\ano_bake\x18\xd0A \x01(\bR\x06noBakeB\x12\n" +
 	"\x10_if_file_version\"\x81\x02\n" +
 	"\x14ApplyServiceResponse\x12\x1d\n" +
 	"\n" +
@@ -9395,7 +9414,7 @@ const file_control_proto_rawDesc = "" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\"=\n" +
 	"\x13ExtendClaimResponse\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12\x12\n" +
-	"\x04wait\x18d \x01(\bR\x04wait\"\xd2\x03\n" +
+	"\x04wait\x18d \x01(\bR\x04wait\"\xed\x03\n" +
 	"\x13FinishCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -9412,7 +9431,8 @@ const file_control_proto_rawDesc = "" +
 	"\rcontrol_build\x18\x19 \x01(\tR\fcontrolBuild\x12\x11\n" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\x12&\n" +
 	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith\x12(\n" +
-	"\x0fcommands_digest\x18\x9c1 \x01(\tR\x0ecommandsDigest2\x94\x19\n" +
+	"\x0fcommands_digest\x18\x9c1 \x01(\tR\x0ecommandsDigest\x12\x19\n" +
+	"\aoverdue\x18\xd0A \x01(\bR\aoverdue2\x94\x19\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +

@@ -5988,6 +5988,9 @@ type BuildResult struct {
 	AfterControl bool `protobuf:"varint,13,opt,name=after_control,json=afterControl,proto3" json:"after_control,omitempty"`
 	// With conflicts: those of the commits that could not be taken out.
 	ConflictsWith []string `protobuf:"bytes,520,rep,name=conflicts_with,json=conflictsWith,proto3" json:"conflicts_with,omitempty"`
+	// With a failure: the job was stopped before its timeout, for taking far longer than the service's builds do. That makes a
+	// suspect, but does not show that the commit cannot be built.
+	Overdue       bool `protobuf:"varint,8400,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6123,6 +6126,13 @@ func (x *BuildResult) GetConflictsWith() []string {
 		return x.ConflictsWith
 	}
 	return nil
+}
+
+func (x *BuildResult) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
 }
 
 // One commit on the first-parent line of a service's branch. The fields about its build, its canary run and its blame are
@@ -7906,7 +7916,7 @@ const file_fleet_proto_rawDesc = "" +
 	"STATE_OPEN\x10\x01\x12\x10\n" +
 	"\fSTATE_MERGED\x10\x02\x12\x12\n" +
 	"\x0eSTATE_DECLINED\x10\x03\x12\x13\n" +
-	"\x0fSTATE_WITHDRAWN\x10\x04\"\xcd\x03\n" +
+	"\x0fSTATE_WITHDRAWN\x10\x04\"\xe8\x03\n" +
 	"\vBuildResult\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12\x18\n" +
 	"\abuilder\x18\x02 \x01(\tR\abuilder\x12)\n" +
@@ -7923,7 +7933,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04pair\x18\v \x01(\bB\x02\x18\x01R\x04pair\x12'\n" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
-	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xce\x0f\n" +
+	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\x12\x19\n" +
+	"\aoverdue\x18\xd0A \x01(\bR\aoverdue\"\xce\x0f\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
