@@ -211,6 +211,9 @@ func describeEnding(r *api.Rollout) string {
 	}
 	text := fmt.Sprintf("Succeeded in %s: %d of %s healthy on %s.",
 		took, r.Ending.HealthyCount, count(r.HostCount, "host")+inStage(r), describeChange(r.Release, r.Previous))
+	if changesNothing(r) {
+		text += "\nNothing changed: that build was live already, with the same settings, so none of its programs was restarted."
+	}
 	if r.Ending.HealthyCount < r.HostCount {
 		text += "\nA rollout does not wait for the slowest 0.5% of its hosts. Those catch up by themselves."
 	}

@@ -134,7 +134,7 @@ async function readDetail() {
     const live = rollout?.id === status.rollout?.id;
     const carried = live ? 0 : Math.min(rollout.toSeq - rollout.fromSeq, maxCommits);
     const inFull = {withTimes: true, withStates: true};
-    const [{rollouts}, {commits, times = []}, {barred}, troubled, failed, build] = await Promise.all([
+    const [{rollouts}, {commits, times = []}, {barred, service: file}, troubled, failed, build] = await Promise.all([
       call('ListRollouts', {service, limit: maxRollouts}),
       live ? call('ListCommits', {service, newest: true, limit: maxCommits, ...inFull})
         : carried > 0 ? call('ListCommits', {service, afterSeq: rollout.toSeq - carried, limit: carried, ...inFull}) : {commits: []},
@@ -143,7 +143,7 @@ async function readDetail() {
       live && call('ListHosts', {service, onlyRestarted: true, limit: maxHosts}),
       rollout && call('GetBuild', {build: rollout.release.build}).catch(() => null), // an old one may have been collected
     ]);
-    detail = {rollout, history: rollouts, commits, times, barred, troubled, failed, build, at: performance.now()};
+    detail = {rollout, history: rollouts, commits, times, barred, policy: file?.policy, troubled, failed, build, at: performance.now()};
   } catch (error) {
     detail = {...state.detail, error: sentence(error.message)};
   }
