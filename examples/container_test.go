@@ -271,7 +271,7 @@ func testFidelity(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	applyRun(t, fleet, service.name, `{runtime: container, env: {B: file, KEY: {secret: key}, KEY_FILE: {secret_file: key}}, `+
-		`data: files, replace: stop-first, health: {command: test -e /tmp/ready, interval: 2s, timeout: 1m}}`)
+		`data: files, replace: stop-first, drain: forever, health: {command: test -e /tmp/ready, interval: 2s, timeout: 1m}}`)
 	service.runScript(t, layout, "www-data in /srv with argument image file /var/www",
 		"private 640 33:34 2 1000000000", "twin 640 33:34 2 1000000000", "one inode", "mine", "set-uid gives 0", "srv is root's",
 		"it has its secrets", "it owns its data", "it can open its output",
@@ -313,7 +313,7 @@ func testHostileImage(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 	archive := imagetest.Save(t, image)
 
 	service := deployed{fleet: fleet, name: "hostile"}
-	applyRun(t, fleet, service.name, `{runtime: container, mounts: ["`+shared+`:rw"], replace: start-first}`)
+	applyRun(t, fleet, service.name, `{runtime: container, mounts: ["`+shared+`:rw"], replace: start-first, drain: forever}`)
 	service.runScript(t, archive, "I am 0, and set-uid gives 0")
 	_, _, _, program := service.processes()
 	if uid := must(os.Stat(fmt.Sprint("/proc/", program))).Sys().(*syscall.Stat_t).Uid; uid < 2e9 {
@@ -327,7 +327,7 @@ func testHostileImage(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 
 	// As a user of the host, the image must not become the host's root.
 	named := deployed{fleet: fleet, name: "hostile-nobody"}
-	applyRun(t, fleet, named.name, `{runtime: container, user: nobody, mounts: ["`+shared+`:rw"], replace: start-first}`)
+	applyRun(t, fleet, named.name, `{runtime: container, user: nobody, mounts: ["`+shared+`:rw"], replace: start-first, drain: forever}`)
 	named.runScript(t, archive, "I am 65534, and set-uid gives 65534")
 	if log := service.log() + strings.ReplaceAll(named.log(), "ESCAPED: unshare is broken", ""); strings.Contains(log, "ESCAPED") {
 		t.Error(log)
@@ -350,12 +350,13 @@ func testContainerSaves(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 		await := func(text string, times int) {
 			supervisortest.Eventually(t, "the log has "+text, func() bool { return strings.Count(service.log(), text) == times })
 		}
-		run := "{runtime: container, data: db, replace: stop-first, stop_signal_to: " + first + ", env: {SETTING: %s}}"
+		run := "{runtime: container, data: db, drain: forever, replace: stop-first, stop_signal_to: " + first + ", env: {SETTING: %s}}"
 		applyRun(t, fleet, service.name, fmt.Sprintf(run, "old"))
 		service.runScript(t, image)
 		await("running\n", 1)
 		applyRun(t, fleet, service.name, fmt.Sprintf(run, "new"))
 		await("running\n", 2)
+		await("started as process", 2) // The supervisor may log that after the program has written.
 		_, _, _, program := service.processes()
 		if err := syscall.Kill(program, syscall.SIGKILL); err != nil {
 			t.Fatal(err)
@@ -375,7 +376,7 @@ func testContainerSaves(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 	}
 	hold := filepath.Join(fleet.Dir, "data", firstHost(fleet).Name, "volumes/crashes/db/hold")
 	defer os.Remove(hold)
-	applyRun(t, fleet, service.name, "{runtime: container, data: db, replace: stop-first}")
+	applyRun(t, fleet, service.name, "{runtime: container, data: db, drain: forever, replace: stop-first}")
 	service.runScript(t, stubborn)
 	for round, crash := range []string{"ended with a status", "was killed by SIGKILL"} {
 		await("running\n", round+1)

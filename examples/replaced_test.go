@@ -36,7 +36,7 @@ func testReplacedFiles(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 	replaceFile(t, certificate, "first")
 	replaceFile(t, notes, "first")
 	service := deployed{fleet: fleet, name: "renewed"}
-	applyRun(t, fleet, service.name, `{runtime: container, replace: stop-first, stop_signal_to: main, mounts: [`+certificate+`, "`+notes+`:rw"]}`+
+	applyRun(t, fleet, service.name, `{runtime: container, replace: stop-first, drain: forever, stop_signal_to: main, mounts: [`+certificate+`, "`+notes+`:rw"]}`+
 		"\nhosts: {name: "+service.host().Name+"}")
 	fleet.Do(t, "ship", "--service", service.name, "--image", imagetest.Save(t, withScript(t, debian, "root", `
 		for version in second third; do

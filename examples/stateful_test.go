@@ -212,7 +212,7 @@ func testDataOwner(t *testing.T, fleet devtest.Fleet) {
 	image := filepath.Join(t.TempDir(), "image.tar")
 	devtest.Run(t, "sh", "container/make-image.sh", image)
 	ship := func(word, settings string, what ...string) {
-		applyRun(t, fleet, "diary", `{command: "umask 077; echo `+word+` >>$DATA/diary && exec sleep 600", data: diary, replace: stop-first, `+
+		applyRun(t, fleet, "diary", `{command: "umask 077; echo `+word+` >>$DATA/diary && exec sleep 600", data: diary, replace: stop-first, drain: forever, `+
 			settings+"}")
 		fleet.Do(t, append([]string{"ship", "--service", "diary"}, what...)...)
 		diary := filepath.Join(fleet.Dir, "data", firstHost(fleet).Name, "volumes", "diary", "diary", "diary")

@@ -7,6 +7,7 @@ run:
   data: tsdb
   listen: ":8785"
   replace: stop-first     # Prometheus locks its database
+  drain: forever          # it is never killed while it saves
   health: {http: /-/ready}
 
 rollout:

@@ -20,6 +20,30 @@ func MovedData(from, to *api.Run) string {
 	return ""
 }
 
+// DroppedFolder returns the key by which one run section lacks a folder that another writes to, or is empty.
+func DroppedFolder(from, to *api.Run) string {
+	kept := writableMounts(to)
+	switch {
+	case from.GetData() != "" && from.Data != to.GetData():
+		return "run.data"
+	case slices.ContainsFunc(writableMounts(from), func(path string) bool { return !slices.Contains(kept, path) }):
+		return "run.mounts"
+	}
+	return ""
+}
+
+// Folders returns a run section with only the run.data and the writable mounts of another, or nil if that has none.
+func Folders(run *api.Run) *api.Run {
+	if !hasFolders(run) {
+		return nil
+	}
+	folders := &api.Run{Data: run.Data}
+	for _, path := range writableMounts(run) {
+		folders.Mounts = append(folders.Mounts, path+":rw")
+	}
+	return folders
+}
+
 // Moved returns a key by which two run sections differ in their data, their user or their ports, or is empty.
 func Moved(from, to *api.Run) string {
 	switch data := MovedData(from, to); {

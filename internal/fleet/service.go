@@ -182,7 +182,7 @@ func CheckService(s *api.Service) error {
 		problems = append(problems, checkListen("run.listen", run.GetListen()))
 	}
 	need(api.Run_Replace_name[int32(run.GetReplace())] != "", "run.replace must be start-first or stop-first")
-	need(!SharesDataUnasked(s, run), "run.replace is missing, and a program with run.data or a :rw mount needs it: "+
+	need(!SharesDataUnasked(s, run), "run.replace is missing, and a program with data needs it: "+
 		"write stop-first or, if the old and the new program can use those files at once, start-first")
 	need(run.GetMaxDraining() <= mostDraining, "run.max_draining may be %d at most", mostDraining)
 	need(run.GetProxyProtocol() <= 2, "run.proxy_protocol must be v1 or v2")

@@ -18,7 +18,7 @@ func TestAQuotedVariableIsFilledInForAStoredReleaseAndRefusedInANewFile(t *testi
 		`yq eval '$DATA'; env -i sh -c 'db $DATA'`:               `yq eval '/srv'; env -i sh -c 'db /srv'`,
 		`db '$DATA`: "",
 	} {
-		s := &api.Service{Name: "db", Run: &api.Run{Command: []string{"/bin/sh", "-c", text}, Data: "db", Replace: api.Run_REPLACE_STOP_FIRST}}
+		s := &api.Service{Name: "db", Run: &api.Run{Command: []string{"/bin/sh", "-c", text}, Data: "db", DrainMs: 1000, Replace: api.Run_REPLACE_STOP_FIRST}}
 		FillDefaults(s)
 		if err := CheckInput(s); (err != nil) != (filledIn != "") || err != nil && !strings.Contains(err.Error(), `"\$DATA"`) {
 			t.Errorf("%s: %v", text, err)

@@ -21,9 +21,9 @@ func (s statusReader) oldPrograms(svc *state.Service) *api.OldPrograms {
 	}
 	old := &api.OldPrograms{
 		Killed: reporting(api.Fact_KIND_KILLED), Awaited: reporting(api.Fact_KIND_AWAITS_EXIT), PiledUp: reporting(api.Fact_KIND_DRAINING),
-		KeepData: fleet.KeepsData(svc.Spec.Run),
+		FailedToStop: reporting(api.Fact_KIND_FAILED_TO_STOP), KeepData: fleet.KeepsData(svc.Spec.Run) || svc.HomeIsData(),
 	}
-	if old.Killed == nil && old.Awaited == nil && old.PiledUp == nil {
+	if old.Killed == nil && old.Awaited == nil && old.PiledUp == nil && old.FailedToStop == nil {
 		return nil
 	}
 	present := func(string) *roaring.Bitmap { return s.reports.Present() }

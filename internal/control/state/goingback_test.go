@@ -3,7 +3,6 @@ package state_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -24,11 +23,11 @@ func changed(l *Log, change func(*api.Run)) string {
 	return rollout
 }
 
-// withData returns a service whose build v1 has data, a user and a port.
+// withData returns a service whose build v1 has a home that is data, a user and a port. It may yet get a run.data.
 func withData(t *testing.T) *Log {
 	l := New(t, 3, nil)
 	applyRun(l, false, func(run *api.Run) {
-		run.Data, run.Replace, run.User, run.Front, run.Listen = "old", api.Run_REPLACE_STOP_FIRST, "root", api.Run_FRONT_TCP, ":80"
+		run.Replace, run.User, run.Front, run.Listen = api.Run_REPLACE_STOP_FIRST, "root", api.Run_FRONT_TCP, ":80"
 	})
 	shipped(l, "v1")
 	return l
@@ -61,21 +60,6 @@ func TestAChangeOfPortCanBeUndoneByItselfButNotOneOfData(t *testing.T) {
 	changed(l, func(run *api.Run) { run.Listen = ":81" })
 	l.Must(rollback())
 	rejected(l, rollback(), "run.data")
-}
-
-func TestALaterStagesVerdictLeavesTheFirstOnItsData(t *testing.T) {
-	l := withData(t)
-	inStages(l, 2)
-	applyRun(l, false, func(run *api.Run) { run.Data = "new" })
-	shipped(l, "v2")
-	running := entered(l, 1, l.Svc().Stable().Sequence)
-	rejected(l, rollback(), "fleetwave abort "+running)
-	l.Must(fail(running, api.Cause_CAUSE_VERDICT))
-	for stage, want := range []string{"new", "old"} {
-		if r := l.Svc().StableIn(stage); r.Build != BuildID("v1") || r.Run.Data != want {
-			t.Errorf("stage %d runs %v", stage, r)
-		}
-	}
 }
 
 func TestEveryWithdrawnBuildIsBarred(t *testing.T) {
@@ -180,24 +164,6 @@ func TestTheBuildThatStandsForTheInstalledAgentsIsNeverBarred(t *testing.T) {
 	opened(l, "installed")
 }
 
-func TestARollbackDoesNotUndoAMoveOfDataThatHostsHaveServedWith(t *testing.T) {
-	l := withData(t)
-	applyRun(l, false, func(run *api.Run) { run.Data = "new" })
-	running := opened(l, "v2")
-	seenHealthy := rollback()
-	seenHealthy.SomeHealthy = true
-	rejected(l, seenHealthy, "fleetwave abort "+running)
-	l.Must(reach(running, 0))
-	rejected(l, rollback(), "run.data")
-	rejected(l, rollbackBy(&api.RollbackRequest{To: BuildID("v1")}), "run.data")
-	l.Must(abortOrder(running))
-
-	l = withData(t)
-	applyRun(l, false, func(run *api.Run) { run.Data = "unusable" })
-	opened(l, "v2")
-	l.Must(rollback())
-}
-
 func TestKeepingTheRecordDoesNotUndoALostRolloutsMoveOfData(t *testing.T) {
 	l := withData(t)
 	last := restoredAfter(l, func() {
@@ -206,34 +172,6 @@ func TestKeepingTheRecordDoesNotUndoALostRolloutsMoveOfData(t *testing.T) {
 	})
 	rejected(l, keepOf(last, &api.KeepRequest{Recorded: true}), "run.data")
 	l.Must(keepOf(last, &api.KeepRequest{}))
-}
-
-func TestNoHostMovesIntoAStageWithItsFormerData(t *testing.T) {
-	l := withData(t)
-	ring := func(host, ring string) *api.Command {
-		order := change(host, api.ChangeNodeRequest_ACTION_LABEL)
-		order.GetChangeNode().SetLabels = map[string]string{"ring": ring}
-		return order
-	}
-	firstStage := func(ring string) error {
-		return applyChanged(l, func(spec *api.Service) {
-			hosts := &api.Selector{Labels: map[string]*api.Values{"ring": {AnyOf: []string{ring}}}}
-			spec.Stages = []*api.RolloutStage{{Name: "first", Hosts: hosts}, {Name: "rest", Hosts: &api.Selector{}}}
-		})
-	}
-	l.Must(ring("h1", "early"))
-	if err := firstStage("early"); err != nil {
-		t.Fatal(err)
-	}
-	applyRun(l, false, func(run *api.Run) { run.Data = "new" })
-	shipped(l, "v2")
-	rejected(l, ring("h1", "late"), "former run.data")
-	if err := firstStage("late"); err == nil || !strings.Contains(err.Error(), "former run.data") {
-		t.Errorf("the file has been answered with %v", err)
-	}
-	l.Must(ring("h2", "late"))
-	l.Must(succeed(entered(l, 1, l.Svc().Stable().Sequence), 3))
-	l.Must(ring("h1", "late"))
 }
 
 func TestADeletedServiceKeepsNoTurns(t *testing.T) {
@@ -246,14 +184,4 @@ func TestADeletedServiceKeepsNoTurns(t *testing.T) {
 	if l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}}); l.Svc().Turns != nil {
 		t.Errorf("its hosts take turns: %v", l.Svc().Turns)
 	}
-}
-
-func TestTheRollbackOfASecretDoesNotUndoARunningMoveOfData(t *testing.T) {
-	l := withPasswords(t)
-	applyRun(l, false, func(run *api.Run) { run.Data, run.Replace = "old", api.Run_REPLACE_STOP_FIRST })
-	shipped(l, "v2")
-	rotated(l, "main-2")
-	applyRun(l, false, func(run *api.Run) { run.Data = "new" })
-	baking(l, "v3")
-	rejected(l, rollbackBy(&api.RollbackRequest{Secret: "main"}), "run.data")
 }

@@ -219,6 +219,7 @@ func (s *State) keepReceipt(r *api.OrderReceipt, result Result) {
 // run again. So a new kind of order is compared in full, unless it is given a case here.
 func orderDigest(cmd *api.Command) []byte {
 	order := proto.CloneOf(&api.Command{Service: cmd.Service, RollOut: cmd.RollOut, Retry: cmd.Retry, GroupDigest: cmd.GroupDigest, Kind: cmd.Kind})
+	order.AbandonData = cmd.AbandonData
 	if field := kindOf(order); field != nil && field.Message() != nil {
 		// A reason is only for the record, and often quotes the time.
 		if reason := field.Message().Fields().ByName("reason"); reason != nil {

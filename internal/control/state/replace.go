@@ -22,5 +22,5 @@ func (svc *Service) checkReplace(release *api.Release) error {
 		return reject(Conflict, "%s has run.data or a :rw mount, and its old and new program would use those files at once: "+
 			"state run.replace in its file, and run `fleetwave apply`", svc.Name())
 	}
-	return nil
+	return svc.checkReleaseKeepsFiles(release)
 }

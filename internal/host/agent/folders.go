@@ -3,13 +3,10 @@ package agent
 import (
 	"errors"
 	"path/filepath"
-	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/reconcile"
 	"github.com/fleetwave/fleetwave/internal/host/volume"
-	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 func newKeeper(dataDir string, config Config) (*volume.Keeper, error) {
@@ -27,19 +24,25 @@ func newKeeper(dataDir string, config Config) (*volume.Keeper, error) {
 // A foldersKey has all that decides which folders a program gets.
 type foldersKey struct {
 	service, data string
-	ownHome       bool
+	user          string
+	home          api.Run_Home
 }
 
-func foldersOf(service string, run *api.Run) foldersKey {
-	return foldersKey{service, run.GetData(), fleet.HasOwnHome(run)}
+func foldersOf(service string, run *api.Run, home api.Run_Home) foldersKey {
+	return foldersKey{service, run.GetData(), run.GetUser(), home}
 }
 
 func (l *loop) findFolders(service string, find reconcile.FindFolders, done func(bool, error)) {
 	go func() {
+		keepsHome := l.Volumes.KeepsHome(service, find.FormerHome)
+		if find.Release == nil {
+			l.post(func() { done(keepsHome, nil) })
+			return
+		}
 		found, err := l.searchFolders(service, find)
 		l.post(func() {
-			l.folders[foldersOf(service, find.Release.GetRun())] = found
-			done(found.HomeInUse, err)
+			l.folders[foldersOf(service, find.Release.GetRun(), find.Home)] = found
+			done(keepsHome || err == nil && find.Home == api.Run_HOME_DATA, err)
 		})
 	}()
 }
@@ -50,12 +53,7 @@ func (l *loop) searchFolders(service string, find reconcile.FindFolders) (volume
 			return volume.Folders{}, err
 		}
 	}
-	if find.Follows != nil {
-		if err := l.Volumes.CheckHomeFollows(service, find.Follows.GetRun(), find.Release.GetRun()); err != nil {
-			return volume.Folders{}, err
-		}
-	}
-	return l.Volumes.Find(service, find.Release.GetRun(), find.Idle)
+	return l.Volumes.Find(service, find.Release.GetRun(), find.Home, find.Idle)
 }
 
 // adoptFolders records the folders of the programs that an earlier agent has left running.
@@ -64,18 +62,6 @@ func (l *loop) adoptFolders(service string, programs []*api.Program) {
 		if data := p.GetRelease().GetRun().GetData(); l.Volumes != nil && data != "" && p.Pid != 0 {
 			go func() { l.warnUnrecorded(l.Volumes.Adopt(service, data)) }()
 		}
-	}
-}
-
-// keepRecords records the folders that an earlier agent has left, and then each home that gets its first file.
-func (l *loop) keepRecords() {
-	l.warnUnrecorded(l.Volumes.AdoptAll())
-	for failed := false; wait.Sleep(l.ctx, time.Second); {
-		err := volume.RecordHomes(l.Volumes.DataDir)
-		if !failed {
-			l.warnUnrecorded(err)
-		}
-		failed = err != nil
 	}
 }
 

@@ -89,9 +89,6 @@ func TestProgramsShareNoFolderUnlessTheirFileHasChosenThat(t *testing.T) {
 	t.Parallel()
 	for _, folder := range []string{"DATA", "HOME"} {
 		t.Run(folder, func(t *testing.T) {
-			if folder == "HOME" && os.Geteuid() != 0 {
-				t.Skip("only a root agent gives out homes")
-			}
 			r := newRig(t)
 			for _, name := range []string{"v1", "v2"} {
 				release := r.publish(name)
@@ -101,6 +98,8 @@ func TestProgramsShareNoFolderUnlessTheirFileHasChosenThat(t *testing.T) {
 				run.Listen, run.Front, run.Health.HttpPath, run.User = "", api.Run_FRONT_NONE, "", ""
 				if folder == "DATA" {
 					run.Data = "db"
+				} else {
+					run.Home = api.Run_HOME_DATA
 				}
 				// It is ready only once it has tried the lock.
 				run.Health.Command = []string{"sh", "-c", "test -e $" + folder + "/" + name}

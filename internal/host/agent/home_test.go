@@ -9,38 +9,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
-
-func TestAProgramIsStartedAgainIfItsHomeComesIntoUseWhileItStarts(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("only a root agent gives out homes")
-	}
-	r := newRig(t)
-	// The first program makes its first write once the second has read the home. The second is ready only after that.
-	scripts := [][2]string{
-		{"v1", "until [ -e ~/.read ]; do touch ~/.v1; sleep 0.01; done; echo 17 >~/orders"},
-		{"v2", "[ -s ~/orders ] && echo informed is starting; touch ~/.read; until [ -s ~/orders ]; do sleep 0.01; done; touch ~/.v2"},
-	}
-	for _, script := range scripts {
-		release := r.publish(script[0])
-		run := release.Run
-		run.Command, run.Health.Command = []string{"sh", "-c", script[1] + "; exec sleep 600"}, []string{"sh", "-c", "test -e ~/." + script[0]}
-		run.Listen, run.Front, run.Health.HttpPath, run.User = "", api.Run_FRONT_NONE, "", ""
-		release.Id = fleet.ReleaseID(release.Build, run)
-		goal := r.nextGoal(release, nil)
-		goal.ForbidsSharing = true
-		r.relay.greetWith(&api.RelayToHost{Goals: []*api.Signed{r.fleet.Sign(goal)}, Neighbourhoods: []*api.Neighbourhood{r.place}})
-		r.await(api.Fact_KIND_HEALTHY, release.Id)
-	}
-	supervisortest.Eventually(t, "a program has started that sees the write", func() bool { return r.starts("informed") == 1 })
-	if r.says(api.Fact_KIND_FAILURES, "to-v2") {
-		t.Error("its first start counts as a failure")
-	}
-}
 
 func TestARenamedHostStopsTheProgramsOfItsFormerDataFolder(t *testing.T) {
 	former, next := t.TempDir(), t.TempDir()

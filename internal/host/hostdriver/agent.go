@@ -97,7 +97,7 @@ type Config struct {
 	Builds   Builds
 	Secrets  Secrets // may be nil if no service has secrets
 	// FindFolders starts to look for a release's lasting folders, and calls done later. It may be nil if the host has no real disk.
-	FindFolders func(service string, find reconcile.FindFolders, done func(homeInUse bool, err error))
+	FindFolders func(service string, find reconcile.FindFolders, done func(keepsHome bool, err error))
 	// Renew starts to fetch a new certificate for the Identity, and does not block. It may be nil if labels never change.
 	Renew func()
 	// Entropy supplies the nonces of asks, and Random the jitter of waits.

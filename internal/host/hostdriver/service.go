@@ -161,8 +161,8 @@ func (a *Agent) carryOut(s *service, action reconcile.Action) {
 	case action.Verify != "":
 		a.verify(s, action.Verify)
 	case action.FindFolders != nil:
-		a.FindFolders(s.name, *action.FindFolders, func(homeInUse bool, err error) {
-			s.touch().FoundFolders(a.Env.Now(), action.FindFolders.Release, homeInUse, err)
+		a.FindFolders(s.name, *action.FindFolders, func(keepsHome bool, err error) {
+			s.touch().FoundFolders(a.Env.Now(), *action.FindFolders, keepsHome, err)
 		})
 	case action.Order != nil:
 		if action.Order.Order != nil { // An order with nothing in it is only a ping.

@@ -61,7 +61,7 @@ type hostError struct {
 // program, except in mayTakeOver, so if it is now gone or draining, its supervisor was killed or told to exit. Only this program is blamed: an
 // older one that died with it had been running without doing harm.
 func (f *failures) noteLoss(wanted *api.Program, r *api.Release) {
-	if wanted == nil || wanted.Id == f.startedTooSoon {
+	if wanted == nil || wanted.Id == f.home.startedTooSoon {
 		return
 	}
 	p := f.programWithID(wanted.Id)

@@ -6,26 +6,32 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // A host finds a release's lasting folders before it stops another program for it, and again just before the start. A folder that is
 // missing never counts against the release.
 
-// FindFolders asks for the lasting folders of a release that is about to start.
+// FindFolders asks for the lasting folders of a release that is about to start, and whether the service's home is data on this host.
 type FindFolders struct {
+	// Release is nil if only the second is asked.
 	Release *api.Release
+	Home    api.Run_Home
+	// FormerHome is to be looked into first, if it is unseen.
+	FormerHome *api.FormerHome
 	// Idle says that no program of the service has any process, so the folders may be moved.
 	Idle bool
 	// RanHere says that a good release with the same run.data has been started on this host.
 	RanHere bool
-	// Follows is set for a release that has never been started on this host. It is the earlier good one that was started last.
-	Follows *api.Release
+
+	// isLastLook says that no program had a former home when this was asked, and lastProgram which had been started by then.
+	isLastLook  bool
+	lastProgram uint64
 }
 
 // A folderSearch is the latest FindFolders for one release. Those of different releases may overlap, since a disk can hang.
 type folderSearch struct {
 	release      *api.Release
+	home         api.Run_Home
 	running      bool
 	began, ended time.Duration
 	err          error
@@ -47,6 +53,7 @@ func (m *Machine) hasFolders(r *api.Release) bool {
 			last.err = errFoldersHang
 		}
 		return false
+	case last.home != m.homeOf(r):
 	case last.err == nil && m.now <= last.ended+verifiedFor+m.verifyTakes:
 		return true
 	case last.err != nil && !m.reached(last.ended+diskRetry):
@@ -57,11 +64,9 @@ func (m *Machine) hasFolders(r *api.Release) bool {
 	ranHere := slices.ContainsFunc(m.good(), func(good *api.Release) bool {
 		return m.record(good).GetStarted() && good.Run.GetData() == r.Run.GetData()
 	})
-	follows := first(func(good *api.Release) bool { return m.record(good).GetStarted() }, m.good()...)
-	if m.record(r).GetStarted() || includes(m.good(), r) && r.Sequence <= follows.GetSequence() {
-		follows = nil
-	}
-	m.act(Action{FindFolders: &FindFolders{Release: r, Idle: idle, RanHere: ranHere, Follows: follows}, Why: "find the folders of " + name(r)})
+	find := m.homeQuestion()
+	find.Release, find.Home, find.Idle, find.RanHere = r, m.homeOf(r), idle, ranHere
+	m.act(Action{FindFolders: find, Why: "find the folders of " + name(r)})
 	return m.hasFolders(r) // This asks for a step in case it hangs.
 }
 
@@ -78,13 +83,10 @@ func (m *Machine) reviewFolders() {
 }
 
 // FoundFolders takes the result of a FindFolders.
-func (m *Machine) FoundFolders(now time.Duration, r *api.Release, homeInUse bool, err error) {
-	if fleet.HasHome(r.Run) {
-		// A successor may make a file as it starts, and remove it when it is stopped for that. It must not be started beside the same program again.
-		user := m.serving().GetId()
-		m.homeInUse, m.homeUser = homeInUse || m.homeInUse && m.homeUser == user, user
+func (m *Machine) FoundFolders(now time.Duration, find FindFolders, keepsHome bool, err error) {
+	if m.foundHome(now, find, keepsHome); find.Release != nil {
+		m.folders[find.Release.Id] = &folderSearch{release: find.Release, home: find.Home, ended: now, err: err}
 	}
-	m.folders[r.Id] = &folderSearch{release: r, ended: now, err: err}
 }
 
 // folderTrouble says why the release's folders were not found.

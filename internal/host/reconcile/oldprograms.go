@@ -70,6 +70,9 @@ func (ps *programs) oldProgramFacts() (facts []*api.Fact) {
 	if ps.supervisor.GetHasKilled() {
 		facts = append(facts, &api.Fact{Kind: api.Fact_KIND_KILLED})
 	}
+	if ps.supervisor.GetHasFailedToStop() {
+		facts = append(facts, &api.Fact{Kind: api.Fact_KIND_FAILED_TO_STOP})
+	}
 	if ps.overdueTrouble() != "" {
 		facts = append(facts, &api.Fact{Kind: api.Fact_KIND_AWAITS_EXIT})
 	}
@@ -90,7 +93,7 @@ func (ps *programs) overdueTrouble() string {
 	if p == nil {
 		return ""
 	}
-	return fmt.Sprintf("waiting for %s (process %d) to exit: it has data, and run.drain is not stated", name(p.Release), p.Pid)
+	return fmt.Sprintf("waiting for %s (process %d) to exit: it has data, and run.drain sets no limit", name(p.Release), p.Pid)
 }
 
 // A handOver is the last request that an earlier version's supervisor give way.
@@ -107,7 +110,7 @@ func (m *Machine) awaitsNewSupervisor() bool {
 		return false
 	}
 	// The home is looked into only before a start.
-	if run := p.Release.GetRun(); !fleet.KeepsData(run) && (!fleet.HasHome(run) || !m.homeInUse && m.want != nil) {
+	if run := p.Release.GetRun(); !m.keepsData(p.Release) && (!fleet.HasHome(run) || m.want != nil) {
 		return false
 	}
 	if m.handOver.program != p.Id {

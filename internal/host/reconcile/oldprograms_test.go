@@ -14,7 +14,7 @@ func TestAnEarlierSupervisorIsReplacedBeforeItStopsAProgramWithData(t *testing.T
 	for _, replaced := range []bool{true, false} {
 		w := newWorld(t)
 		w.play("holds A@; goal 1 stable=A@; disk slow; goal 2 deleted")
-		w.m.KeepsFolders = true
+		w.m.KeepsFolders, w.m.memory.FormerHome = true, &api.FormerHome{Unseen: true}
 		w.m.Saved(w.now, nil)
 		orders := func(after time.Duration) (stops, handsOver bool) {
 			w.supervisor.Done = w.m.orders

@@ -17,13 +17,8 @@ type releases struct {
 	assigned *api.Assignment // what the goal asks of this host; never nil
 	memory   *api.HostMemory // what the host keeps on disk about the service
 	dirty    bool            // memory has changed since the last Save began
-	// homeInUse says that the service's home had files at the last look.
-	homeInUse bool
-	// homeUser is the program that was serving then, or zero.
-	homeUser uint64
-	// startedTooSoon is the last program that was stopped because the home came into use while it started.
-	startedTooSoon uint64
-	folders        map[string]*folderSearch // by release
+	home     homeState
+	folders  map[string]*folderSearch // by release
 
 	// These are by rollout, and only for failures since the agent started.
 	failedAt     map[string]time.Duration // when the last failure was counted

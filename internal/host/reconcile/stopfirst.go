@@ -10,27 +10,9 @@ import (
 // exclusive reports whether programs of the two releases must not run at the same time. It is enough that one says so, or that they
 // would write to the same files although the service's file has not chosen that.
 func (rs *releases) exclusive(a, b *api.Release) bool {
-	share := a != nil && b != nil && (fleet.KeepsData(a.Run) && fleet.KeepsData(b.Run) || rs.homeInUse && fleet.HaveOneHome(a.Run, b.Run))
+	share := rs.keepsData(a) && rs.keepsData(b)
 	return share && rs.goal.GetForbidsSharing() ||
 		a.GetRun().GetReplace() == api.Run_REPLACE_STOP_FIRST || b.GetRun().GetReplace() == api.Run_REPLACE_STOP_FIRST
-}
-
-// mayTakeOver reports whether a ready program may have the traffic. The home may have got its first files since that was started, and it
-// would then serve without them. So it is stopped, to be started again once the old program has gone.
-func (m *Machine) mayTakeOver(next *api.Program) bool {
-	old := m.serving()
-	if old == nil || !m.goal.GetForbidsSharing() || !fleet.HaveOneHome(old.Release.GetRun(), next.Release.GetRun()) {
-		return true
-	}
-	if !m.hasFolders(next.Release) {
-		return false
-	}
-	delete(m.folders, next.Release.Id)
-	if m.homeInUse {
-		m.startedTooSoon = next.Id
-		m.stop(next, "the home that it shares with "+name(old.Release)+" has come into use")
-	}
-	return !m.homeInUse
 }
 
 // awaitsExit reports whether the release must wait until a program that it may not run beside has exited. That is any

@@ -66,8 +66,9 @@ func (w *world) restart() {
 	}
 	w.m = New(w.now, Config{
 		Host: &api.Node{Name: "h", Number: 1}, ProofKey: []byte("key"),
-		Nonce:   func() []byte { w.nonces++; return fmt.Append(nil, w.nonces) },
-		Holding: func(build string) Holding { return w.holdings[build] },
+		Nonce:        func() []byte { w.nonces++; return fmt.Append(nil, w.nonces) },
+		Holding:      func(build string) Holding { return w.holdings[build] },
+		KeepsFolders: w.set["home"] != "",
 	}, memory, goal)
 	w.m.Searched(true)
 	w.supervisor.Done, w.saving = 0, nil
@@ -112,7 +113,7 @@ func (w *world) do(words []string) {
 	verb, args := words[0], append(words[1:], "", "")
 	switch verb {
 	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [stage=A,B] [stage-large=A]
-		// [older=A,B] [withdrawn=A] [leaving=A] [follows=A] [canary] [stop-first=SEQUENCE] [deleted]
+		// [older=A,B] [withdrawn=A] [leaving=A] [follows=A] [canary] [stop-first=SEQUENCE] [deleted] [unshared] [data-home=SEQUENCE]
 		goal := parseGoal(words[1:])
 		if body, _ := proto.Marshal(goal); !w.m.Goal(&api.Signed{Body: body}, goal) {
 			w.say("(ignored)")
@@ -139,6 +140,8 @@ func (w *world) do(words []string) {
 		w.set["challenge"] = cmp.Or(args[2], "real")
 		w.m.Challenge(&api.Challenge{Release: args[0], Nonce: []byte(args[1]), StartAfresh: true})
 		return
+	case "home": // empty | used. From the next restart on, the agent keeps folders, and what it finds is as version 0.4.0 left it.
+		w.set[verb], w.supervisor.WaitsForData = args[0], true
 	case "drains": // slowly | quickly. A program that drains slowly is listed until it exits.
 		w.set[verb] = args[0]
 	case "exit":
@@ -306,6 +309,10 @@ func parseGoal(words []string) *api.Goal {
 			goal.Assignments[0].AllHosts, goal.Assignments[0].Group = true, fleet.CanaryPermitGroup(1)
 		case "stop-first":
 			goal.StopFirstThrough, _ = strconv.ParseUint(value, 10, 64)
+		case "unshared":
+			goal.ForbidsSharing = true
+		case "data-home":
+			goal.DataHomeThrough, _ = strconv.ParseUint(value, 10, 64)
 		case "deleted":
 			goal.Deleted = true
 		case "withdrawn":
@@ -358,6 +365,8 @@ func (w *world) carryOut(a Action) {
 		}
 		w.now += w.readTakes
 		w.m.Verified(w.now, a.Verify, err)
+	case a.FindFolders != nil:
+		w.m.FoundFolders(w.now, *a.FindFolders, w.set["home"] == "used" || a.FindFolders.Home == api.Run_HOME_DATA, nil)
 	case a.Ask != nil:
 		w.lastAsk = a.Ask
 		switch {
@@ -440,6 +449,9 @@ func (w *world) obey(order *api.SupervisorOrder) {
 	}
 	if start := order.GetStart(); start != nil {
 		p := &api.Program{Id: start.Program, Release: start.Release, Phase: api.Program_PHASE_STARTING, StartedNs: int64(w.now)}
+		if p.Home = start.Home; w.m.KeepsFolders {
+			w.say("(with %v)", p.Home)
+		}
 		w.supervisor.Programs = append(w.supervisor.Programs, p)
 		if start.StartTimeoutMs != start.Release.Run.Health.StartTimeoutMs {
 			w.say("(with %v to get ready)", fleet.Millis(start.StartTimeoutMs))

@@ -310,8 +310,7 @@ func (r *programRecord) order() *api.StartProgram {
 func (r *programRecord) drain(ctx context.Context, save func(*api.Program)) (exited bool) {
 	run, container, status := r.run(), r.Container.Container(), new(api.Program)
 	_ = proto.Unmarshal(r.Status, status)
-	home := r.Template.home(r.order())
-	status.HomeInUse = status.HomeInUse || home.seemsInUse(status)
+	status.HomeInUse = status.HomeInUse || r.hasData()
 	if !status.Signalled && !commandRuns(r.Container, run) && !fleet.HasData(status) {
 		return true
 	}
@@ -332,7 +331,7 @@ func (r *programRecord) drain(ctx context.Context, save func(*api.Program)) (exi
 			save(status)
 		}
 		if !wait.Sleep(limited, emptyPoll) {
-			status.HomeInUse = status.HomeInUse || fleet.MayKill(status) && !fleet.DrainFor(status).Stated && home.inUse(ctx, status)
+			status.HomeInUse = status.HomeInUse || fleet.MayKill(status) && !fleet.DrainFor(status).Stated && r.Template.formerHomeHasFiles(ctx, r.order())
 			if limited = ctx; ctx.Err() != nil || fleet.MayKill(status) {
 				return false
 			}

@@ -27,6 +27,7 @@ func (p *program) prepareData() error {
 		p.template.filledIn["DATA"] = p.run.Data
 	}
 	p.template.Shared = append(p.template.Shared, p.template.filledIn["DATA"])
+	p.template.Writable = append(p.template.Writable, dir)
 	info, err := os.Lstat(dir)
 	if err != nil {
 		return err
@@ -42,7 +43,7 @@ func (p *program) prepareData() error {
 	}
 	// A folder that stays root's and has files may be one that the whole machine uses.
 	machines := p.template.uid() == 0 && ownerOf(info) == 0 && !volume.IsEmpty(dir) || info.Mode()&fs.ModeSticky != 0
-	if err := p.takeOver(dir, ownerOf(info)); err != nil {
+	if err := p.takeOver(dir, ownerOf(info), p.order.GetDataUserFile()); err != nil {
 		return err
 	}
 	// In a folder that the file has picked for one of the machine's users, root may keep files of its own.
@@ -57,11 +58,9 @@ func (p *program) prepareData() error {
 }
 
 // takeOver hands a folder's files to the program's user, if the last program ran as another.
-func (p *program) takeOver(dir string, owner uint32) error {
-	user, group, file := p.template.uid(), os.Getegid(), p.order.GetDataUserFile()
-	if p.template.User != nil {
-		group = int(p.template.User.Gid)
-	}
+// The file says which that was.
+func (p *program) takeOver(dir string, owner uint32, file string) error {
+	user, group := p.template.uid(), p.template.gid()
 	last := owner
 	recorded, _ := os.ReadFile(file)
 	_, _ = fmt.Sscan(string(recorded), &last)

@@ -2,105 +2,193 @@ package supervisor
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
-	"slices"
+	"os/user"
+	"path/filepath"
+	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/host/volume"
-	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// A program that has files in its lasting home is stopped like one with run.data. Its first file may be the one that it is saving, so the
-// home is looked into before the signal, and again before a kill.
-//
-// One that has failed its checks may hang, and must be replaced if it stores nothing. So two kinds of file do not count for it: logs that
-// it no longer writes to, and hidden files that have only ever changed while a program was starting, and so had no clients.
+// A program gets the home that its order states: a read-only one, a new one, or the one that the agent keeps as data. What is in a home
+// changes nothing about how the program is treated.
 
-// maxHomeWait keeps a disk that hangs from holding up a start or a signal. A kill does wait for it.
-const maxHomeWait = 2 * time.Second
+// maxDiskWait keeps a disk that hangs from holding up a start or a signal.
+const maxDiskWait = 2 * time.Second
 
-// A home is the one that Fleetwave has given a program. It is the zero value if there is none.
-type home struct{ volume.Home }
+const (
+	cacheName = ".cache"
+	// startPrefix begins the name of a folder that lasts as long as one program. The program's id follows.
+	startPrefix = "start-"
+)
 
-func (s spec) home(order *api.StartProgram) home {
-	switch run := order.GetRelease().GetRun(); {
-	case order.GetUsersDir() == "" || !fleet.HasHome(run):
-		return home{}
-	case fleet.HasOwnHome(run):
-		return home{volume.OwnHome(homeOf(order, s.uid()))}
+// giveHome sets $HOME. The program's user must have been chosen.
+func (s *supervisor) giveHome(p *program, env map[string]string) (err error) {
+	t, home := &p.template, ""
+	switch p.order.GetHome() {
+	case api.Run_HOME_UNSPECIFIED:
+		return t.giveFormerHome(p.order, env)
+	case api.Run_HOME_DATA:
+		home, err = p.order.GetHomeDir(), p.prepareDataHome()
+	case api.Run_HOME_SCRATCH:
+		home, err = s.makeDisposable(p, func(parent string) (string, error) {
+			home, err := os.MkdirTemp(parent, fmt.Sprint(startPrefix, p.order.Program, "-"))
+			if err != nil {
+				return "", err
+			}
+			return home, giveFolder(home, t.uid(), t.gid())
+		})
 	default:
-		return home{volume.UsersHome(order.UsersDir, run.User)}
+		home, err = s.makeDisposable(p, func(parent string) (string, error) { return makeReadOnlyHome(parent, t.uid(), t.gid()) })
+		t.ReadOnly, t.Writable = append(t.ReadOnly, home), append(t.Writable, filepath.Join(home, cacheName))
 	}
-}
-
-// inUse reports whether a program may have something to save there. It is false if the context ends before the disk has answered.
-func (h home) inUse(ctx context.Context, status *api.Program) bool {
-	return h != home{} && holdsInTime(ctx, func() bool {
-		if fault := status.GetFault(); fault != api.Program_FAULT_UNHEALTHY && fault != api.Program_FAULT_NEVER_READY {
-			return h.MayHaveKeptFiles()
-		}
-		return h.ShowsAStore(time.Now().Add(time.Duration(status.FaultNs) - clock.Boot()))
-	})
-}
-
-func (h home) seemsInUse(status *api.Program) bool {
-	ctx, cancel := withRunningTimeout(context.Background(), maxHomeWait)
-	defer cancel()
-	return h.inUse(ctx, status)
-}
-
-// watchSetUp is called before a start. The function that it returns is called when the program is ready, or has failed to get ready.
-func (h home) watchSetUp(ctx context.Context) (ended func()) {
-	ctx, cancel := withRunningTimeout(ctx, maxHomeWait)
-	defer cancel()
-	if h == (home{}) || !holdsInTime(ctx, h.IsOnlySetUp) {
-		return func() {}
+	if err != nil {
+		return fmt.Errorf("was not started: run.home: %w", err)
 	}
-	return func() { go h.NoteSetUp(time.Now()) }
+	env["HOME"], t.Shared = home, append(t.Shared, home)
+	if p.order.Home != api.Run_HOME_READ_ONLY {
+		t.Writable = append(t.Writable, home) // It may lie within the home of the program's user.
+	}
+	t.protectAccountHome(p.order, env)
+	return nil
 }
 
-// noteWholeRun is called when a program has been drained. Only one that has obeyed its signal has had the chance to save.
-func (s *supervisor) noteWholeRun(p *program) {
-	s.mu.Lock()
-	status := proto.CloneOf(p.status)
-	s.mu.Unlock()
-	if !status.HomeInUse || status.ReadyNs == 0 || status.Fault != api.Program_FAULT_UNSPECIFIED || status.AdoptedNs != 0 {
+// protectAccountHome makes the home of a run.user read-only, since some runtimes go by the list of users and not by $HOME. If the
+// program's home is to be read-only anyway, it gets that one, with the settings that the user has there.
+func (s *spec) protectAccountHome(order *api.StartProgram, env map[string]string) {
+	name := order.GetRelease().GetRun().GetUser()
+	home := volume.AccountHome(name).Path
+	if name == "" || home == "" || home == order.GetHomeDir() {
 		return
 	}
-	ctx, cancel := withRunningTimeout(p.grace, maxHomeWait)
-	defer cancel()
-	if !contain.IsEmpty(p.process.container) || !wait.For(ctx, p.process.exited.Done()) || p.process.err != nil && p.process.err != killedBy(p.stopSignal()) {
-		return
+	s.ReadOnly = append(s.ReadOnly, home)
+	if account, err := user.Lookup(name); err == nil && order.Home == api.Run_HOME_READ_ONLY {
+		cache := filepath.Join(home, cacheName)
+		if os.Mkdir(cache, 0o700) == nil {
+			_ = os.Lchown(cache, int(s.uid()), s.gid())
+		}
+		s.Writable = append(s.Writable, cache)
+		s.AccountHome, s.HomeWithoutView, env["HOME"] = account.HomeDir, env["HOME"], account.HomeDir
 	}
-	boot := time.Now().Add(-clock.Boot())
-	holdsInTime(ctx, func() bool {
-		p.template.home(p.order).NoteWholeRun(boot.Add(time.Duration(status.StartedNs)), boot.Add(time.Duration(status.ReadyNs)))
-		return true
-	})
 }
 
-// keepHomesLinked is for programs whose home was moved out of the agent's data folder while they ran. They reach it by a link in there, and must
-// be able to save after that folder has been emptied.
-func (s *supervisor) keepHomesLinked() {
-	s.mu.Lock()
-	programs := slices.DeleteFunc(slices.Clone(s.programs), func(p *program) bool {
-		return p.status.ReadyNs == 0 || p.order.GetUsersDir() == "" || !fleet.HasOwnHome(p.run)
-	})
-	s.mu.Unlock()
-	for _, p := range programs {
-		link := homeOf(p.order, p.template.uid())
-		if target, err := os.Readlink(link); err == nil {
-			p.movedHome = target
-		} else if p.movedHome != "" {
-			volume.RestoreHomeLink(link, p.movedHome)
+// prepareDataHome gives the home that the agent has found to the program's user.
+func (p *program) prepareDataHome() error {
+	home := p.order.GetHomeDir()
+	info, err := os.Stat(home)
+	if err != nil || os.Geteuid() != 0 || p.order.GetHomeUserFile() == "" {
+		return err
+	}
+	if err := undoHandOver(home, info); err != nil {
+		return err
+	}
+	if err := p.takeOver(home, ownerOf(info), p.order.HomeUserFile); err != nil {
+		return err
+	}
+	handOverRestored(home)
+	return nil
+}
+
+// makeReadOnlyHome writes nothing that is already so, since the disk may have become read-only. Without a view, its mode protects it.
+func makeReadOnlyHome(parent string, uid uint32, gid int) (string, error) {
+	home := filepath.Join(parent, fmt.Sprint("home-", uid))
+	cache := filepath.Join(home, cacheName)
+	if info, err := os.Lstat(cache); err != nil || ownerOf(info) != uid {
+		_ = os.Chmod(home, 0o755)
+		if err := errors.Join(os.MkdirAll(cache, 0o700), giveFolder(cache, uid, gid)); err != nil {
+			return "", err
 		}
 	}
+	if info, err := os.Stat(home); err != nil || info.Mode().Perm() == 0o555 {
+		return home, err
+	}
+	return home, os.Chmod(home, 0o555)
+}
+
+func giveFolder(dir string, uid uint32, gid int) error {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	return os.Lchown(dir, int(uid), gid)
+}
+
+// disposablesDir has a service's folders that nobody needs once its programs have ended. Every user can pass through it.
+func (s *supervisor) disposablesDir(order *api.StartProgram) string {
+	if order.GetUsersDir() == "" {
+		return filepath.Join(s.dir, "scratch")
+	}
+	return filepath.Join(order.UsersDir, order.GetEnv()["FLEETWAVE_SERVICE"]+".scratch")
+}
+
+// makeDisposable calls a function that makes a folder within a parent. That is in memory if the disk is full, read-only or hanging.
+func (s *supervisor) makeDisposable(p *program, makeIn func(parent string) (string, error)) (string, error) {
+	ctx, cancel := withRunningTimeout(p.wanted, maxDiskWait)
+	defer cancel()
+	made := make(chan string, 1)
+	go func() {
+		parent, dir := s.disposablesDir(p.order), ""
+		err := errors.Join(ensurePassable(filepath.Dir(parent), p.order.GetUsersDir() != ""), ensurePassable(parent, true))
+		if err == nil {
+			dir, err = makeIn(parent)
+		}
+		if err != nil {
+			dir = ""
+		}
+		made <- dir
+	}()
+	if dir, _ := wait.Receive(ctx, made); dir != "" {
+		return dir, nil
+	}
+	if err := p.template.makeMemoryDir(s.dir); err != nil {
+		return "", err
+	}
+	return makeIn(p.template.SecretsDir)
+}
+
+func ensurePassable(dir string, needed bool) error {
+	if _, err := os.Stat(dir); err == nil || !needed {
+		return nil
+	}
+	return errors.Join(os.MkdirAll(dir, 0o711), os.Chmod(dir, 0o711))
+}
+
+// removeScratch removes the folders of the programs that have ended, also under an earlier supervisor.
+func (s *supervisor) removeScratch(ended *program) {
+	parent := s.disposablesDir(ended.order)
+	entries, _ := os.ReadDir(parent)
+	for _, entry := range entries {
+		var id uint64
+		if _, err := fmt.Sscanf(strings.TrimPrefix(entry.Name(), startPrefix), "%d-", &id); err != nil {
+			continue
+		}
+		s.mu.Lock()
+		p := s.find(id)
+		inUse := p != nil && p != ended && p.status.Phase != api.Program_PHASE_ENDED
+		s.mu.Unlock()
+		if !inUse {
+			removeTree(filepath.Join(parent, entry.Name()))
+		}
+	}
+}
+
+// removeTree is os.RemoveAll, also for folders that their owner has made read-only.
+func removeTree(dir string) {
+	if os.RemoveAll(dir) == nil || os.Geteuid() == 0 {
+		return
+	}
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			_ = os.Chmod(path, 0o700)
+		}
+		return nil
+	})
+	_ = os.RemoveAll(dir)
 }
 
 func holdsInTime(ctx context.Context, condition func() bool) bool {
@@ -108,41 +196,4 @@ func holdsInTime(ctx context.Context, condition func() bool) bool {
 	go func() { answer <- condition() }()
 	holds, _ := wait.Receive(ctx, answer)
 	return holds
-}
-
-// glanceIntoHome is lookIntoHome for a caller that kills nothing, or nothing that had begun to save.
-func (s *supervisor) glanceIntoHome(p *program) (hasData bool) {
-	ctx, cancel := withRunningTimeout(context.Background(), maxHomeWait)
-	defer cancel()
-	return s.lookIntoHome(ctx, p)
-}
-
-// lookIntoHomeBeforeKill waits for the disk for as long as the answer matters. A slow disk is just what makes a save take long.
-func (s *supervisor) lookIntoHomeBeforeKill(ctx context.Context, p *program) (hasData bool) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		p.process.awaitGone(ctx)
-		cancel()
-	}()
-	return s.lookIntoHome(ctx, p)
-}
-
-// lookIntoHome brings a program's status up to date with its home, and reports whether it has data.
-func (s *supervisor) lookIntoHome(ctx context.Context, p *program) (hasData bool) {
-	s.mu.Lock()
-	status := proto.CloneOf(p.status)
-	s.mu.Unlock()
-	inUse := !fleet.HasData(status) && p.template.home(p.order).inUse(ctx, status)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if inUse {
-		p.status.HomeInUse = true
-		s.save()
-	}
-	return fleet.HasData(p.status)
-}
-
-func (r *programRecord) hasData() bool {
-	return fleet.KeepsData(r.run()) || r.Template.home(r.order()).seemsInUse(nil)
 }

@@ -1,6 +1,8 @@
 package supervisor
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +11,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 )
 
-func TestAProgramIsWaitedForOnlyIfItsHomeHasFiles(t *testing.T) {
+func TestAProgramWithAFormerHomeIsWaitedForOnlyIfThatHasFiles(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only a root agent gives out homes")
 	}
@@ -33,52 +35,103 @@ func TestAProgramIsWaitedForOnlyIfItsHomeHasFiles(t *testing.T) {
 	}
 }
 
-func TestAProgramThatFailsItsChecksIsKilledOnlyIfItsHomeShowsNoStore(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("only a root agent gives out homes")
+// newHomeRig gives programs a kind of home, and under root a user of their own.
+func newHomeRig(t *testing.T, home api.Run_Home) *rig {
+	r := newRig(t, api.Run_FRONT_NONE)
+	if r.home = home; os.Geteuid() == 0 {
+		r.usersDir = t.TempDir()
 	}
-	t.Parallel()
-	// The first two are what an earlier program does. The last is done by each check that passes.
-	for name, c := range map[string]struct {
-		earlierStart, earlierStop, start, serving string
-		waitedFor                                 bool
-	}{
-		"a dump":                     {earlierStop: "echo 17 >~/dump", waitedFor: true},
-		"a hidden dump":              {earlierStop: "echo 17 >~/.dump", waitedFor: true},
-		"a hidden dump, rewritten":   {earlierStop: "echo 17 >~/.dump", start: "echo 17 >~/.dump", waitedFor: true},
-		"a new store":                {start: "echo 1 >~/format", waitedFor: true},
-		"a tool's file":              {earlierStart: "echo 1 >~/.toolrc"},
-		"a tool's file, and its log": {earlierStart: "echo 1 >~/.toolrc", earlierStop: "echo bye >~/log", start: "echo 1 >~/.toolrc", serving: "echo GET >>~/log"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t, api.Run_FRONT_NONE)
-			r.usersDir = t.TempDir()
-			if err := os.Chmod(filepath.Dir(r.usersDir), 0o755); err != nil {
-				t.Fatal(err)
-			}
-			r.run.Health.Command = []string{"sh", "-c", "test -e ~/.first"}
-			earlier := r.serve([]string{"sh", "-c", "trap 'sleep 0.05\n" + c.earlierStop + "\nexit' TERM\n" + c.earlierStart + "\n: >~/.first; while :; do sleep 0.05; done"})
-			supervisortest.Eventually(r, "its start is noted", func() bool {
-				notes, _ := filepath.Glob(r.usersDir + "/*.set-up")
-				return c.earlierStart == "" || len(notes) > 0
-			})
-			r.stop(earlier.Id)
-			r.await(earlier.Id, forgotten)
+	t.Cleanup(func() { removeTree(filepath.Join(r.dir, "scratch")) })
+	return r
+}
 
-			r.run.Health.Command = []string{"sh", "-ec", "test -e ~/.second -a ! -e sick\n" + c.serving + "\ntest ! -e ready || : >~/.served"}
-			sick := r.serve([]string{"sh", "-c", "trap '' TERM\n" + c.start + "\n: >~/.second; until [ -e ~/.served ]; do sleep 0.05; done; echo served; exec sleep 600"})
-			r.touch("ready")
-			r.awaitLog("served")
-			r.touch("sick")
-			supervisortest.Eventually(r, "it is unhealthy", func() bool { return r.program(sick.Id).GetFault() == api.Program_FAULT_UNHEALTHY })
-			r.setDrain(sick.Id, &api.Drain{Ms: 100})
-			r.stop(sick.Id)
-			supervisortest.Eventually(r, "its drain is over", func() bool { return r.program(sick.Id) == nil || r.program(sick.Id).GetOverdue() })
-			if waitedFor := r.program(sick.Id) != nil; waitedFor != c.waitedFor {
-				t.Errorf("waited for: %v", waitedFor)
+// says runs a line for the shell as a program, and waits until that has written a text.
+func (r *rig) says(line, text string) *api.Program {
+	p := r.serve([]string{"sh", "-c", line + "; exec sleep 600"})
+	r.awaitLog(text)
+	return p
+}
+
+func TestOnlyTheCacheOfAReadOnlyHomeCanBeWrittenTo(t *testing.T) {
+	users := []string{""}
+	if os.Geteuid() == 0 {
+		users = append(users, "root", "nobody")
+	}
+	for _, user := range users {
+		t.Run(user, func(t *testing.T) {
+			r := newHomeRig(t, api.Run_HOME_READ_ONLY)
+			r.run.User = user
+			r.says(`f=$(mktemp -p ~) && rm $f; echo "home $?"; f=$(mktemp -p ~/.cache) && rm $f; echo "cache $?"`, "cache 0")
+			r.awaitLog("home 1")
+		})
+	}
+}
+
+func TestAScratchHomeIsNewAtEachStartAndGoesWithItsProgram(t *testing.T) {
+	r := newHomeRig(t, api.Run_HOME_SCRATCH)
+	r.run.Health.Command = []string{"sh", "-c", "test -d ~/made"}
+	first := r.says(`mkdir -m 500 ~/made && echo first made it`, "first made it")
+	r.says(`mkdir ~/made && echo second made it`, "second made it")
+	r.await(first.Id, forgotten)
+	made := func() []string {
+		inOwn, _ := filepath.Glob(r.dir + "/scratch/*/made")
+		inUsers, _ := filepath.Glob(r.usersDir + "/*.scratch/*/made")
+		return append(inOwn, inUsers...)
+	}
+	supervisortest.Eventually(r, "only the second's home is left", func() bool { return len(made()) == 1 })
+}
+
+func TestAProgramGetsItsHomeThoughTheDiskTakesNoWrite(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_NONE)
+	r.home = api.Run_HOME_SCRATCH
+	if err := errors.Join(os.MkdirAll(r.dir, 0o700), os.WriteFile(r.dir+"/scratch", nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	r.says(`echo 17 >~/orders && echo it wrote`, "it wrote")
+}
+
+func TestOnlyWhatItsOrderStatesKeepsAProgramFromBeingKilled(t *testing.T) {
+	for home, waitedFor := range map[api.Run_Home]bool{api.Run_HOME_SCRATCH: false, api.Run_HOME_DATA: true} {
+		t.Run(home.String(), func(t *testing.T) {
+			r := newHomeRig(t, home)
+			line := "trap '' TERM; echo 17 >~/dump && echo stubborn"
+			if waitedFor {
+				line, r.homeDir = "trap '' TERM; echo stubborn", t.TempDir()
 			}
-			r.setDrain(sick.Id, &api.Drain{Ms: 100, Stated: true})
-			r.await(sick.Id, forgotten)
+			p := r.says(line, "stubborn")
+			r.setDrain(p.Id, &api.Drain{Ms: 100})
+			r.stop(p.Id)
+			supervisortest.Eventually(r, "its drain is over", func() bool { return r.program(p.Id) == nil || r.program(p.Id).GetOverdue() })
+			if (r.program(p.Id) != nil) != waitedFor {
+				t.Errorf("that it is waited for is not %v", waitedFor)
+			}
+		})
+	}
+}
+
+func TestAHomeThatIsDataIsHandedToEachUser(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only a root agent changes users")
+	}
+	r := newHomeRig(t, api.Run_HOME_DATA)
+	r.homeDir, r.homeUserFile = t.TempDir(), t.TempDir()+"/user"
+	for i, user := range []string{"", "nobody", "root", ""} {
+		r.run.User = user
+		p := r.says(`umask 077; echo x >>~/.ledger; echo "it has $(wc -l <~/.ledger)"`, fmt.Sprint("it has ", i+1))
+		r.stop(p.Id)
+		r.await(p.Id, forgotten)
+	}
+}
+
+func TestAProgramThatFailsAsItStopsIsReported(t *testing.T) {
+	for atStop, failed := range map[string]bool{"exit 0": false, "exit 143": false, "trap - TERM; kill $$": false, "echo 17 >~/orders || exit 1; exit 0": true} {
+		t.Run("", func(t *testing.T) {
+			r := newHomeRig(t, api.Run_HOME_READ_ONLY)
+			p := r.says("trap '"+atStop+"' TERM; echo waiting; while :; do sleep 0.05; done", "waiting")
+			r.stop(p.Id)
+			if r.await(p.Id, forgotten); r.state.Load().HasFailedToStop != failed {
+				t.Errorf("after %q, that it is reported is not %v", atStop, failed)
+			}
 		})
 	}
 }

@@ -185,10 +185,15 @@ func awaitExit(child *os.Process, control *os.File, s spec, started func()) erro
 	case status.Signaled():
 		return killedBy(status.Signal())
 	case status.ExitStatus() != 0:
-		return fmt.Errorf("exited with status %d", status.ExitStatus())
+		return exitedWith(status.ExitStatus())
 	}
 	return nil
 }
+
+// exitedWith is the end of a process that has given a status.
+type exitedWith int
+
+func (e exitedWith) Error() string { return fmt.Sprint("exited with status ", int(e)) }
 
 // killedBy is the end of a process that did not handle a signal.
 type killedBy syscall.Signal

@@ -98,12 +98,14 @@ func holdIfAsked(dir string) {
 // A rig plays the agent to one real supervisor.
 type rig struct {
 	testing.TB
-	dir, build, address string
-	run                 *api.Run
-	renewable           bool
-	candidate           bool
-	portsDir, usersDir  string
-	portListens         map[string]string
+	dir, build, address   string
+	run                   *api.Run
+	renewable             bool
+	candidate             bool
+	portsDir, usersDir    string
+	portListens           map[string]string
+	home                  api.Run_Home
+	homeDir, homeUserFile string
 
 	client     *Client
 	disconnect context.CancelFunc
@@ -243,7 +245,7 @@ func (r *rig) startBy(permitEnds time.Duration, command []string) uint64 {
 	return r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
 		Program: r.orders + 1, Release: &api.Release{Build: "b", Run: run}, ByNs: int64(permitEnds),
 		StartTimeoutMs: run.Health.StartTimeoutMs, Dir: r.build, Listen: r.address, PortListens: r.portListens, Renewable: r.renewable,
-		Env: env, Candidate: r.candidate, PortsDir: r.portsDir, UsersDir: r.usersDir,
+		Env: env, Candidate: r.candidate, PortsDir: r.portsDir, UsersDir: r.usersDir, Home: r.home, HomeDir: r.homeDir, HomeUserFile: r.homeUserFile,
 	}}})
 }
 

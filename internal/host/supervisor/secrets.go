@@ -54,14 +54,8 @@ func (p *program) addSecrets(serviceDir string) (err error) {
 // writeSecretFile writes a file that only the program's user can read. The folder stays the supervisor's own, so the
 // program cannot put a link where the next file will be written.
 func (s *spec) writeSecretFile(serviceDir, name string, value []byte) (path string, err error) {
-	if s.SecretsDir == "" {
-		if s.SecretsDir, err = os.MkdirTemp(secretFilesRoot(), secretFilesPattern(serviceDir)); err != nil {
-			return "", err
-		}
-		if err := os.Chmod(s.SecretsDir, 0o711); err != nil {
-			return "", err
-		}
-		s.Shared = append(s.Shared, s.SecretsDir)
+	if err := s.makeMemoryDir(serviceDir); err != nil {
+		return "", err
 	}
 	path = filepath.Join(s.SecretsDir, name)
 	if err := os.WriteFile(path, value, 0o400); err != nil {
@@ -70,9 +64,21 @@ func (s *spec) writeSecretFile(serviceDir, name string, value []byte) (path stri
 	return path, os.Chown(path, int(s.uid()), -1)
 }
 
+// makeMemoryDir makes the program's folder in memory, unless it has one.
+func (s *spec) makeMemoryDir(serviceDir string) (err error) {
+	if s.SecretsDir != "" {
+		return nil
+	}
+	if s.SecretsDir, err = os.MkdirTemp(secretFilesRoot(), secretFilesPattern(serviceDir)); err != nil {
+		return err
+	}
+	s.Shared = append(s.Shared, s.SecretsDir)
+	return os.Chmod(s.SecretsDir, 0o711)
+}
+
 func (s *spec) removeSecretFiles() {
 	if s.SecretsDir != "" {
-		os.RemoveAll(s.SecretsDir)
+		removeTree(s.SecretsDir)
 	}
 }
 
@@ -82,7 +88,7 @@ func removeLeftSecretFiles(serviceDir string, spared ...string) {
 	for _, dir := range left {
 		// A program could make a folder of this name that takes for ever to remove.
 		if info, err := os.Lstat(dir); err == nil && !slices.Contains(spared, dir) && int(ownerOf(info)) == os.Geteuid() {
-			os.RemoveAll(dir)
+			removeTree(dir)
 		}
 	}
 }

@@ -24,7 +24,7 @@ func (s *supervisor) awaitStart(ctx context.Context, p *program) error {
 	s.logf(p, "started as process %d", p.process.pid)
 	s.update(func() {
 		p.status.Preparing = false
-		if fleet.KeepsData(p.run) {
+		if fleet.HasData(p.status) {
 			s.save()
 		}
 	})

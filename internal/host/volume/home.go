@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,7 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
-// Homes are beside the identity folder. That is neither emptied nor missing while the agent runs, so a service without run.data depends
+// Homes that last are beside the identity folder. That is neither emptied nor missing while the agent runs, so a service without run.data depends
 // on no further disk.
 const homesSuffix = "-homes"
 
@@ -51,8 +52,7 @@ func onOneMount(a, b string) bool {
 	return first != nil && second != nil && first.MountPoint == second.MountPoint
 }
 
-// findHome returns the home of a service's own user. Most services keep nothing there, so it never fails: if there is no lasting place,
-// the home is in the agent's data folder.
+// findHome returns the home of a service's own user. It never fails: if there is no lasting place, the home is in the agent's data folder.
 func (k *Keeper) findHome(id uint32, idle bool) string {
 	inData, home := HomeIn(UsersDir(k.DataDir), id), k.usualHome(id)
 	// A link stands for a home that an operator has moved, or that has stayed beside a former identity folder.
@@ -76,9 +76,7 @@ func (k *Keeper) findHome(id uint32, idle bool) string {
 			}
 			return former
 		}
-		if atomicfile.EnsureDir(filepath.Dir(home), 0o711) == nil && atomicfile.MkdirAll(home, 0o700) == nil {
-			_ = os.Lchown(home, int(id), int(id))
-		}
+		_ = makeHome(home, id)
 	}
 	if !isDir(home) {
 		if _, err := os.Stat(inData); errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
@@ -90,13 +88,28 @@ func (k *Keeper) findHome(id uint32, idle bool) string {
 	return home
 }
 
+func makeHome(home string, id uint32) error {
+	if isDir(home) {
+		return nil
+	}
+	err := cmp.Or(atomicfile.EnsureDir(filepath.Dir(home), 0o711), atomicfile.MkdirAll(home, 0o700))
+	_ = os.Lchown(home, int(id), int(id)) // The supervisor hands it to the program's user in any case.
+	return err
+}
+
+// findFormerHome is keepHome for a home that is not known to be data. It makes no record.
+func (k *Keeper) findFormerHome(id uint32, idle bool) (string, error) {
+	defer k.lock("", fmt.Sprint(id))()
+	return k.chooseHome(id, k.findHome(id, idle))
+}
+
 // chooseHome is for a home of which the agent's data folder has a second. An agent of an earlier version makes one if it runs after that was emptied.
 func (k *Keeper) chooseHome(id uint32, lasting string) (string, error) {
 	second := HomeIn(UsersDir(k.DataDir), id)
 	switch {
-	case second == lasting || !isDir(second) || !HasKeptFiles(second):
+	case second == lasting || !isDir(second) || !isUsed(second):
 		return lasting, nil
-	case HasKeptFiles(lasting):
+	case isUsed(lasting):
 		return "", errTwoFolders(lasting, second)
 	}
 	_ = os.Remove(lasting) // If it is empty, the next start can move the second there.
@@ -107,7 +120,11 @@ func (k *Keeper) chooseHome(id uint32, lasting string) (string, error) {
 func (k *Keeper) moveHomesOut() {
 	for _, id := range usersWithHomes(UsersDir(k.DataDir)) {
 		if home := HomeIn(UsersDir(k.DataDir), id); isDir(home) && !IsEmpty(home) {
-			_, _, _ = k.keepHome(id, false) // The next start reports what is wrong.
+			keep := k.findFormerHome
+			if HasKeptFiles(home) {
+				keep = k.keepHome
+			}
+			_, _ = keep(id, false) // The next start reports what is wrong.
 		}
 	}
 }
@@ -123,7 +140,7 @@ func (k *Keeper) relinkHomes() {
 
 // RestoreHomeLink makes a link to a home that has files, if nothing has the link's name.
 func RestoreHomeLink(link, home string) {
-	if _, err := os.Lstat(link); errors.Is(err, fs.ErrNotExist) && HasKeptFiles(home) {
+	if _, err := os.Lstat(link); errors.Is(err, fs.ErrNotExist) && isUsed(home) {
 		_ = atomicfile.MkdirAll(filepath.Dir(filepath.Dir(link)), 0o755)
 		_ = atomicfile.EnsureDir(filepath.Dir(link), 0o711)
 		setLink(link, home)

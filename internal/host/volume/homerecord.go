@@ -1,44 +1,73 @@
 package volume
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"os"
+	"os/user"
 	"path/filepath"
 )
 
-// A home that has files is recorded beside the identity, as a run.data folder is, and no program starts without it. One without files has
-// no record, so it can go missing and block nothing. Nothing announces a home's first file, so RecordHomes is called again and again.
+// A home that is data is recorded beside the identity before a program gets it, as a run.data folder is, and no program starts without it.
+// It is the service's, whoever the user is. The exception is the home of one of the machine's users that a service had before it could say so.
 
-// homeRecordsLink leads from the data folder's users to the identity folder's. A drain knows only the former.
-const homeRecordsLink = ".records"
+// namedHome is the home under an agent without root, which keeps it among the service's named folders. No run.data can have this name.
+const namedHome = ".home"
 
-// RecordHomes records the homes that have got their first files.
-func RecordHomes(dataDir string) (err error) {
-	users := UsersDir(dataDir)
-	records, noLink := os.Readlink(filepath.Join(users, homeRecordsLink))
-	if users == "" || noLink != nil || !isDir(records) {
-		return nil
-	}
-	for _, id := range usersWithHomes(users) {
-		if file := HomeIn(records, id); !isFile(file) {
-			if home, _ := filepath.EvalSymlinks(HomeIn(users, id)); home != "" && HasKeptFiles(home) {
-				err = errors.Join(err, recordHome(home, file))
-			}
-		}
-	}
-	return err
+func (k *Keeper) homeFile(id uint32) string { return HomeIn(UsersDir(k.recordsDir()), id) }
+
+func (k *Keeper) accountHomeFile(service string) string {
+	return filepath.Join(k.recordsDir(), "homes", service)
 }
 
-// ForgetEmptiedHomes removes the records of the homes whose files have been deleted. It is for the end of a drain: at another time, the
-// whole data folder may be in the middle of being emptied.
-func ForgetEmptiedHomes(dataDir string) {
-	for _, id := range usersWithHomes(UsersDir(dataDir)) {
-		file := HomeIn(filepath.Join(UsersDir(dataDir), homeRecordsLink), id)
-		if known, _ := readRecord(file); known != nil && known.filesWereDeleted() {
-			_ = os.Remove(file)
+// findDataHome returns a service's home, and the file that says as which user it was last used.
+func (k *Keeper) findDataHome(service, userName string, id uint32, idle bool) (home, userFile string, err error) {
+	if home, err := k.findAccountHome(service, userName, id); home != "" || err != nil {
+		return home, "", err
+	}
+	if UsersDir(k.DataDir) == "" {
+		defer k.lock(service, namedHome)()
+		v := volume{k, service, namedHome}
+		home, err = v.find(nil, 0, idle)
+		return home, v.userFile(), err
+	}
+	if id == 0 {
+		return "", "", fmt.Errorf("the service could not be given ids of its own in %s", UsersDir(k.DataDir))
+	}
+	home, err = k.keepHome(id, idle)
+	return home, filepath.Join(UsersDir(k.recordsDir()), fmt.Sprint(id, ".user")), err
+}
+
+// findAccountHome returns "" unless the service keeps its files in the home of one of the machine's users. That is never handed to another.
+func (k *Keeper) findAccountHome(service, userName string, id uint32) (string, error) {
+	file := k.accountHomeFile(service)
+	if path, found := k.unrecorded.LoadAndDelete(service); found && !isFile(file) {
+		if err := recordFolder(path.(string), file); err != nil {
+			k.unrecorded.Store(service, path)
+			return "", fmt.Errorf("the agent must be able to record %s beside its identity: %w", path, err)
 		}
 	}
+	known, err := readRecord(file)
+	if known == nil {
+		return "", err
+	}
+	if lack := known.lackOf(describe(known.Path)); lack != "" {
+		return "", errLacks(known, lack, file)
+	}
+	wanted := fmt.Sprint(cmp.Or(id, uint32(os.Geteuid())))
+	if account, err := user.Lookup(userName); userName != "" && err == nil {
+		wanted = account.Uid
+	}
+	info, err := os.Stat(known.Path)
+	if err != nil || fmt.Sprint(ownerOf(info)) != wanted {
+		return "", cmp.Or(err, fmt.Errorf("%s is another user's: keep run.user or, on the drained host, move the service's files to %s and run `rm %s`",
+			known.Path, k.usualHome(id), file))
+	}
+	return known.Path, nil
+}
+
+func errLacks(known *record, lack, file string) error {
+	return fmt.Errorf("%s %s: bring it back or, to start without its files, run `rm %s` on the host", known.Path, lack, file)
 }
 
 func usersWithHomes(usersDir string) (ids []uint32) {
@@ -52,57 +81,60 @@ func usersWithHomes(usersDir string) (ids []uint32) {
 	return ids
 }
 
-func recordHome(home, file string) error {
-	now, err := describe(home)
+func recordFolder(dir, file string) error {
+	now, err := describe(dir)
 	if known, _ := readRecord(file); err != nil || known != nil && *known == *now {
 		return err
 	}
 	return now.write(file)
 }
 
-// keepHome returns the home that a service's programs have written to, and whether it has files, or says why none must start.
-func (k *Keeper) keepHome(id uint32, idle bool) (home string, inUse bool, err error) {
+// keepHome returns the home that a service's programs have written to, or says why none must start.
+func (k *Keeper) keepHome(id uint32, idle bool) (home string, err error) {
 	defer k.lock("", fmt.Sprint(id))()
-	file := HomeIn(UsersDir(k.recordsDir()), id)
+	file := k.homeFile(id)
 	known, unreadable := readRecord(file)
-	if known != nil && known.filesWereDeleted() {
-		known = nil
-		_ = os.Remove(file)
-	}
+	wasThere := known != nil && known.isThere() // findHome may move it.
 	if home, err = k.chooseHome(id, k.findHome(id, idle)); err != nil {
-		return "", false, err
+		return "", err
 	}
-	if known != nil && !isSameFile(known.Path, home) && HasKeptFiles(known.Path) {
+	if known != nil && !isSameFile(known.Path, home) && isUsed(known.Path) {
 		// Its disk is back, or it is in a former data folder.
-		if HasKeptFiles(home) && !isLink(k.usualHome(id)) {
-			return "", false, errTwoFolders(known.Path, home)
-		} else if !HasKeptFiles(home) {
+		if !isUsed(home) {
 			home = known.Path
+		} else if !isLink(k.usualHome(id)) {
+			return "", errTwoFolders(known.Path, home)
 		}
 	}
-	if HasKeptFiles(home) {
+	switch used := isUsed(home); {
+	case used && known != nil && (isSameFile(known.Path, home) && !isLink(known.Path) || !isMountPoint(known.MountPoint)):
 		// These files may be an old copy, beneath the home's disk or above it.
-		if known != nil && (isSameFile(known.Path, home) && !isLink(known.Path) || !isMountPoint(known.MountPoint)) {
-			if lack := known.lackOf(describe(home)); lack != "" {
-				return "", false, fmt.Errorf("its home %s %s: bring it back or, to take the files that are there, run `rm %s` on the host", known.Path, lack, file)
-			}
+		if lack := known.lackOf(describe(home)); lack != "" {
+			return "", fmt.Errorf("%s %s: bring it back or, to take the files that are there, run `rm %s` on the host", known.Path, lack, file)
 		}
-		_ = recordHome(home, file) // To refuse the start would not make the files any safer.
-		return home, true, nil
-	}
-	switch {
-	case known != nil:
-		return "", false, fmt.Errorf("the files of its home are missing: put them back in %s or, to start without them, run `rm %s` on the host", known.Path, file)
+	case used:
+	case known != nil && !wasThere:
+		return "", fmt.Errorf("the files of its home are missing: put them back in %s or, to start without them, run `rm %s` on the host", known.Path, file)
 	case unreadable != nil && isFile(file):
-		return "", false, fmt.Errorf("its home is empty, and %w", unreadable)
+		return "", fmt.Errorf("its home is empty, and %w", unreadable)
+	default:
+		if err := cmp.Or(makeHome(home, id), recordFolder(home, file)); err != nil {
+			return "", fmt.Errorf("the agent must be able to make the home, and to record it beside its identity: %w", err)
+		}
 	}
-	return home, false, nil
+	_ = recordFolder(home, file) // To refuse a home that has files would not make those any safer.
+	return home, nil
 }
 
-// filesWereDeleted reports whether the recorded home is still there, and has no files.
-func (r *record) filesWereDeleted() bool {
+func (r *record) isThere() bool {
 	now, _ := describe(r.Path)
-	return r.isSameFolder(now) && !OwnHome(r.Path).MayHaveKeptFiles()
+	return r.isSameFolder(now)
+}
+
+// isUsed tells the right one of two places for a home from one that has only been made. A folder that cannot be read may be in use.
+func isUsed(home string) bool {
+	info, err := os.Stat(home)
+	return err == nil && info.IsDir() && !hasOnly(home, "lost+found", ".cache")
 }
 
 func isSameFile(a, b string) bool {

@@ -3,12 +3,9 @@ package volume
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"regexp"
 	"runtime"
-	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -17,7 +14,7 @@ import (
 
 func openHome(t *testing.T, k *Keeper) string {
 	t.Helper()
-	found, err := k.Find("db", &api.Run{}, true)
+	found, err := k.Find("db", &api.Run{}, api.Run_HOME_DATA, true)
 	do(t, err)
 	return found.Home
 }
@@ -25,7 +22,7 @@ func openHome(t *testing.T, k *Keeper) string {
 // expectHomeMissed returns the file that the refusal says to remove.
 func expectHomeMissed(t *testing.T, k *Keeper) string {
 	t.Helper()
-	found, err := k.Find("db", &api.Run{}, true)
+	found, err := k.Find("db", &api.Run{}, api.Run_HOME_DATA, true)
 	if err == nil {
 		t.Fatalf("a program may start in %s, without its files", found.Home)
 	}
@@ -63,13 +60,11 @@ func TestAHomeOutlivesAnEmptiedIdentityThatIsAMountPoint(t *testing.T) {
 	}
 }
 
-func TestAHomeThatWentWithTheDataFolderIsMissedOnlyIfItHadFiles(t *testing.T) {
+func TestAHomeThatWentWithTheDataFolderIsMissed(t *testing.T) {
 	k := newKeeper(t)
 	mountDisks(t, k.IdentityDir, k.DataDir)
-	writeOrders(t, openHome(t, k)+"/.cache")
-	do(t, RecordHomes(k.DataDir), os.RemoveAll(UsersDir(k.DataDir)))
 	home := writeOrders(t, openHome(t, k))
-	do(t, RecordHomes(k.DataDir), os.RemoveAll(UsersDir(k.DataDir)))
+	do(t, os.RemoveAll(UsersDir(k.DataDir)))
 	expectHomeMissed(t, k)
 	writeOrders(t, home) // from a backup
 	openHome(t, k)
@@ -91,13 +86,13 @@ func TestAHomeThatCouldNotLeaveTheDataFolderIsFoundOrMissed(t *testing.T) {
 	expectHomeMissed(t, k)
 }
 
-func TestAProgramMayDeleteTheFilesOfItsHome(t *testing.T) {
+func TestAHomeMayLoseItsFilesButNotItsFolder(t *testing.T) {
 	needRoot(t)
 	k := newKeeper(t)
 	home := writeOrders(t, openHome(t, k))
-	do(t, RecordHomes(k.DataDir), os.Remove(home+"/orders"))
+	do(t, os.Remove(home+"/orders"))
 	do(t, os.Remove(openHome(t, k)))
-	openHome(t, k)
+	expectHomeMissed(t, k)
 }
 
 func TestAHomeWhoseFilesWereDeletedMayLeaveTheDataFolder(t *testing.T) {
@@ -112,7 +107,7 @@ func TestAHomeWhoseFilesWereDeletedMayLeaveTheDataFolder(t *testing.T) {
 func TestAnOldCopyOfAHomeDoesNotStandInForItsDisk(t *testing.T) {
 	needRoot(t)
 	k := newKeeper(t)
-	home := writeOrders(t, openHome(t, k))
+	home := writeOrders(t, k.usualHome(k.keepIDs("db")))
 	mountDisks(t, k.IdentityDir+homesSuffix)
 	writeOrders(t, home)
 	openHome(t, k)
@@ -121,53 +116,12 @@ func TestAnOldCopyOfAHomeDoesNotStandInForItsDisk(t *testing.T) {
 	openHome(t, k)
 }
 
-func TestAHomeIsNotMissedForAFileThatWasDeletedBeforeTheDrain(t *testing.T) {
-	k := newKeeper(t)
-	mountDisks(t, k.IdentityDir, k.DataDir)
-	home := writeOrders(t, openHome(t, k))
-	do(t, RecordHomes(k.DataDir), os.Remove(home+"/orders"))
-	ForgetEmptiedHomes(k.DataDir)
-	do(t, RecordHomes(k.DataDir), os.RemoveAll(UsersDir(k.DataDir)))
-	openHome(t, k)
-}
-
-func TestAHomeIsMissedForAHiddenFileThatAStartHasMade(t *testing.T) {
-	k := newKeeper(t)
-	mountDisks(t, k.IdentityDir, k.DataDir)
-	home := openHome(t, k)
-	do(t, os.MkdirAll(home, 0o700), os.WriteFile(home+"/.key", []byte("secret"), 0o600))
-	OwnHome(home).NoteSetUp(time.Now())
-	do(t, RecordHomes(k.DataDir))
-	ForgetEmptiedHomes(k.DataDir)
-	do(t, os.RemoveAll(UsersDir(k.DataDir)))
-	expectHomeMissed(t, k)
-}
-
-func TestAStartMayMoveWritesFromAHiddenLog(t *testing.T) {
-	for name, onlySetUp := range map[string]bool{"app.log": true, ".000003.log": false} {
-		home := t.TempDir()
-		if do(t, os.WriteFile(home+"/"+name, []byte("17"), 0o600)); OwnHome(home).IsOnlySetUp() != onlySetUp {
-			t.Errorf("with %s, that the home is only set up is not %v", name, onlySetUp)
-		}
-	}
-}
-
-func TestAToolsFileIsKnownForOneAfterTheDataFolderWasEmptied(t *testing.T) {
-	needRoot(t)
-	k := newKeeper(t)
-	do(t, os.WriteFile(openHome(t, k)+"/.toolrc", []byte("colour"), 0o600))
-	OwnHome(openHome(t, k)).NoteSetUp(time.Now())
-	if empty(t, k.DataDir); !OwnHome(openHome(t, k)).IsOnlySetUp() {
-		t.Error("it counts as a store's")
-	}
-}
-
 func TestAHomeIsWithTheVolumesIfTheIdentityIsAMountPoint(t *testing.T) {
 	k := newKeeper(t)
 	k.VolumesDir = t.TempDir()
 	mountDisks(t, k.IdentityDir, k.DataDir)
 	writeOrders(t, openHome(t, k))
-	do(t, RecordHomes(k.DataDir), os.RemoveAll(UsersDir(k.DataDir)), os.RemoveAll(k.IdentityDir+homesSuffix))
+	do(t, os.RemoveAll(UsersDir(k.DataDir)), os.RemoveAll(k.IdentityDir+homesSuffix))
 	if !isFile(openHome(t, k) + "/orders") {
 		t.Error("the next program has lost it")
 	}
@@ -185,18 +139,14 @@ func TestAHostThatIsSetUpAnewGivesEachServiceItsOwnHome(t *testing.T) {
 	}
 }
 
-func TestNoProgramLeavesTheFilesOfAHomeBehind(t *testing.T) {
-	needRoot(t)
+func TestAHomeIsTheServicesWhoeverTheUserIs(t *testing.T) {
 	k := newKeeper(t)
-	own, next := &api.Run{}, &api.Run{User: "nobody"}
-	do(t, os.WriteFile(openHome(t, k)+"/app.log", []byte("started"), 0o600), k.CheckHomeFollows("db", own, next))
-	writeOrders(t, openHome(t, k))
-	do(t, k.CheckHomeFollows("db", own, own), k.CheckHomeFollows("db", next, own))
-	err := k.CheckHomeFollows("db", own, next)
-	if err == nil {
-		t.Fatal("it may start on another home")
+	home := openHome(t, k)
+	for _, user := range []string{"nobody", "root"} {
+		if found, err := k.Find("db", &api.Run{User: user}, api.Run_HOME_DATA, true); found.Home != home {
+			t.Errorf("%s gets %q and %v", user, found.Home, err)
+		}
 	}
-	do(t, exec.Command("sh", "-c", strings.Split(err.Error(), "`")[1]).Run(), k.CheckHomeFollows("db", own, next))
 }
 
 func TestAProgramWhoseHomeWasMovedReachesItAfterTheDataFolderWasEmptied(t *testing.T) {

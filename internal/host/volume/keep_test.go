@@ -22,7 +22,7 @@ func onMachine(t *testing.T, files ...string) (root string) {
 }
 
 func prepareAbsolute(t *testing.T, dir string) error {
-	_, err := newKeeper(t).Find("db", &api.Run{Data: dir, User: "root"}, true)
+	_, err := newKeeper(t).Find("db", &api.Run{Data: dir, User: "root"}, api.Run_HOME_READ_ONLY, true)
 	return err
 }
 

@@ -22,13 +22,13 @@ func TestAFolderOfAnEarlierVersionIsMissedWithoutARecord(t *testing.T) {
 func TestAHomeOutlivesANewIdentityFolderAndThenAnEmptiedDataFolder(t *testing.T) {
 	needRoot(t)
 	k := newKeeper(t)
-	found, _ := k.Find("db", &api.Run{}, true)
+	found, _ := k.Find("db", &api.Run{}, api.Run_HOME_DATA, true)
 	writeOrders(t, found.Home)
 	k.IdentityDir = t.TempDir()
-	_, err := k.Find("db", &api.Run{}, true)
+	_, err := k.Find("db", &api.Run{}, api.Run_HOME_DATA, true)
 	do(t, err)
 	empty(t, k.DataDir)
-	if found, _ = k.Find("db", &api.Run{}, true); !isFile(found.Home + "/orders") {
+	if found, _ = k.Find("db", &api.Run{}, api.Run_HOME_DATA, true); !isFile(found.Home + "/orders") {
 		t.Error("the next program has lost it")
 	}
 }
@@ -37,7 +37,7 @@ func TestTheFoldersOfAnEarlierAgentThatRanMeanwhileAreNotPassedOver(t *testing.T
 	needRoot(t)
 	for _, run := range []*api.Run{{}, {Data: "files"}} {
 		k := newKeeper(t)
-		found, err := k.Find("db", run, true)
+		found, err := k.Find("db", run, api.Run_HOME_DATA, true)
 		do(t, err)
 		writeOrders(t, cmp.Or(found.Data, found.Home))
 		empty(t, k.DataDir)
@@ -46,11 +46,11 @@ func TestTheFoldersOfAnEarlierAgentThatRanMeanwhileAreNotPassedOver(t *testing.T
 			second = HomeIn(UsersDir(k.DataDir), id)
 		}
 		writeOrders(t, second)
-		if _, err := k.Find("db", run, true); err == nil {
+		if _, err := k.Find("db", run, api.Run_HOME_DATA, true); err == nil {
 			t.Errorf("a program may start without the files of %s", second)
 		}
 		do(t, os.RemoveAll(second))
-		_, err = k.Find("db", run, true)
+		_, err = k.Find("db", run, api.Run_HOME_DATA, true)
 		do(t, err)
 	}
 }
@@ -67,7 +67,7 @@ func TestTheIdentityFolderMayHaveTheAgentsDataOrItsVolumes(t *testing.T) {
 		expectRefusal(t, k, "db", "files", "is missing")
 		if os.Geteuid() == 0 {
 			writeOrders(t, openHome(t, k))
-			do(t, RecordHomes(k.DataDir), os.RemoveAll(openHome(t, k)))
+			do(t, os.RemoveAll(openHome(t, k)))
 			expectHomeMissed(t, k)
 		}
 	}

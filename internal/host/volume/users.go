@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
@@ -58,9 +57,9 @@ func ClaimIDs(dir, service string) (uint32, error) {
 }
 
 // keepIDs returns the first id of the service's block, and sees that the claim outlives the agent's data folder. It returns zero if
-// the program needs no ids or can have none. In the second case its supervisor says why.
-func (k *Keeper) keepIDs(service string, run *api.Run) uint32 {
-	if UsersDir(k.DataDir) == "" || run.GetUser() != "" && run.GetData() == "" {
+// the service can have none. A program that needs them is then told why by its supervisor.
+func (k *Keeper) keepIDs(service string) uint32 {
+	if UsersDir(k.DataDir) == "" {
 		return 0
 	}
 	k.shareClaims()
@@ -78,9 +77,6 @@ func (k *Keeper) shareClaims() {
 	copyClaims(UsersDir(k.DataDir), UsersDir(k.recordsDir()))
 	if isDir(k.homesDir()) {
 		copyClaims(UsersDir(k.DataDir), withHomes)
-	}
-	if isDir(UsersDir(k.DataDir)) {
-		setLink(filepath.Join(UsersDir(k.DataDir), homeRecordsLink), UsersDir(k.recordsDir()))
 	}
 }
 

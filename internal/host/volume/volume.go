@@ -1,11 +1,11 @@
-// Package volume finds the folders that outlive a service's builds on a host: the one of run.data, and the home of the service's user.
+// Package volume finds the folders that outlive a service's builds on a host: the one of run.data, and a home that is data.
 //
 // The invariant: a program gets the run.data folder and the home that its predecessors wrote to, or it is not started. The agent's data folder may
 // be emptied or replaced, so what identifies these folders and users is recorded beside the host's identity. A folder is made only if
 // there is no record of one. An operator accepts an empty start by removing the record.
 //
-// In the identity folder, volumes/SERVICE has a record for each run.data, and users says which service has which ids, and which homes
-// have files. In the data folder, volumes and users have links to the folders and the homes.
+// In the identity folder, volumes/SERVICE has a record for each run.data, and users says which service has which ids, and has the records
+// of their homes. In the data folder, volumes and users have links to the folders and the homes.
 package volume
 
 import (
@@ -34,14 +34,14 @@ type Keeper struct {
 
 	locks    sync.Map   // a *sync.Mutex for each folder, so that one's disk holds up no other
 	claiming sync.Mutex // held while a folder is given to a service
+	// unrecorded has, by service, the former home of one of the machine's users that was found to have files, until its record is known to be written.
+	unrecorded sync.Map
 }
 
 // Folders are those that one start of a program gets.
 type Folders struct {
-	// Data and DataUserFile are empty without run.data, and Home unless the program runs as its service's own user. See api.StartProgram.
-	Data, DataUserFile, Home string
-	// HomeInUse says that a program keeps files in its home, which may be that of its run.user.
-	HomeInUse bool
+	// Data and DataUserFile are empty without run.data, and the others unless the home lasts. See api.StartProgram.
+	Data, DataUserFile, Home, HomeUserFile string
 }
 
 // UsersDir is api.StartProgram's users_dir. It is empty unless this process is root.
@@ -54,15 +54,16 @@ func UsersDir(dataDir string) string {
 
 // Find returns the folders for a program, or says why it must not start. If no program of the service is running, folders that lie
 // inside the agent's data folder are moved out of it.
-func (k *Keeper) Find(service string, run *api.Run, idle bool) (found Folders, err error) {
-	firstID := k.keepIDs(service, run)
-	if firstID != 0 && fleet.HasOwnHome(run) {
-		if found.Home, found.HomeInUse, err = k.keepHome(firstID, idle); err != nil {
-			return Folders{}, err
-		}
-		k.shareClaims()
-	} else if fleet.HasHome(run) && run.GetUser() != "" {
-		found.HomeInUse = UsersHome(UsersDir(k.DataDir), run.User).HasKeptFiles()
+func (k *Keeper) Find(service string, run *api.Run, home api.Run_Home, idle bool) (found Folders, err error) {
+	firstID := k.keepIDs(service)
+	switch {
+	case home == api.Run_HOME_DATA:
+		found.Home, found.HomeUserFile, err = k.findDataHome(service, run.GetUser(), firstID, idle)
+	case home == api.Run_HOME_UNSPECIFIED && firstID != 0 && run.GetUser() == "" && fleet.HasHome(run):
+		found.Home, err = k.findFormerHome(firstID, idle)
+	}
+	if k.shareClaims(); err != nil {
+		return Folders{}, fmt.Errorf("run.home: %w", err)
 	}
 	if run.GetData() == "" {
 		return found, nil
@@ -90,23 +91,6 @@ func (k *Keeper) CheckUnrecorded(service string, run *api.Run) error {
 		return fmt.Errorf("run.data: the files of %s are missing: bring them back or, to start without them, run `mkdir -p %s` on the host", v.data, records)
 	}
 	return nil
-}
-
-// CheckHomeFollows returns an error if a program would get another home than its predecessor, and so not the files that are kept there.
-func (k *Keeper) CheckHomeFollows(service string, former, next *api.Run) error {
-	if !fleet.HasHome(former) || fleet.HaveOneHome(former, next) || UsersDir(k.DataDir) == "" {
-		return nil
-	}
-	home := UsersHome(UsersDir(k.DataDir), former.User)
-	if fleet.HasOwnHome(former) {
-		path, _, _ := k.keepHome(k.keepIDs(service, former), false)
-		home = OwnHome(path)
-	}
-	accepted := filepath.Join(UsersDir(k.recordsDir()), fmt.Sprintf("%s.leaves-%s", service, cmp.Or(former.User, "home")))
-	if isFile(accepted) || !home.mustFollow(former) {
-		return nil
-	}
-	return fmt.Errorf("it would lose its home %s: drain the host and move the files or, to start without them, run `install -D /dev/null %s` there", home.path, accepted)
 }
 
 // Adopt records the folder of a program that is running, if there is no record of it.
@@ -170,7 +154,7 @@ func (v volume) find(run *api.Run, firstID uint32, idle bool) (string, error) {
 	now, err := describe(dir)
 	if known != nil {
 		if lack := known.lackOf(now, err); lack != "" {
-			return "", fmt.Errorf("%s %s: bring it back or, to start without its files, run `rm %s` on the host", known.Path, lack, v.recordFile())
+			return "", errLacks(known, lack, v.recordFile())
 		}
 	} else if errors.Is(err, fs.ErrNotExist) {
 		now, err = v.create(dir)

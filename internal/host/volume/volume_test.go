@@ -33,7 +33,7 @@ func needRoot(t *testing.T) {
 // open returns the folder that a program of the service db gets.
 func open(t *testing.T, k *Keeper, data string) string {
 	t.Helper()
-	found, err := k.Find("db", &api.Run{Data: data, User: "root"}, true)
+	found, err := k.Find("db", &api.Run{Data: data, User: "root"}, api.Run_HOME_READ_ONLY, true)
 	do(t, err)
 	return found.Data
 }
@@ -54,7 +54,7 @@ func expectOrders(t *testing.T, k *Keeper, data string) {
 // expectRefusal returns the file that the refusal says to remove, if there is one.
 func expectRefusal(t *testing.T, k *Keeper, service, data, why string) string {
 	t.Helper()
-	found, err := k.Find(service, &api.Run{Data: data, User: "root"}, true)
+	found, err := k.Find(service, &api.Run{Data: data, User: "root"}, api.Run_HOME_READ_ONLY, true)
 	if err == nil || !strings.Contains(err.Error(), why) {
 		t.Fatalf("got %v and %v, want a refusal with %q", found, err, why)
 	}
@@ -148,7 +148,7 @@ func TestARenamedFolderOfVolumesIsFoundButACopyIsNotTaken(t *testing.T) {
 func TestAVolumeInsideTheDataFolderIsStillFound(t *testing.T) {
 	k := newKeeper(t)
 	old := writeOrders(t, k.DataDir+"/volumes/db/db")
-	if found, err := k.Find("db", &api.Run{Data: "db"}, false); found.Data != old {
+	if found, err := k.Find("db", &api.Run{Data: "db"}, api.Run_HOME_READ_ONLY, false); found.Data != old {
 		t.Fatalf("beside a running program it is %v, %v", found, err)
 	}
 	expectOrders(t, k, "db")
@@ -185,10 +185,10 @@ func TestOnlyAServicesOwnFolderIsHandedToAnotherUser(t *testing.T) {
 	needRoot(t)
 	k := newKeeper(t)
 	own := writeOrders(t, open(t, k, t.TempDir()))
-	_, err := k.Find("db", &api.Run{Data: own, User: "daemon"}, false)
+	_, err := k.Find("db", &api.Run{Data: own, User: "daemon"}, api.Run_HOME_READ_ONLY, false)
 	do(t, err)
 	for _, dir := range []string{writeOrders(t, t.TempDir()), open(t, k, writeOrders(t, t.TempDir()))} {
-		if _, err := k.Find("db", &api.Run{Data: dir, User: "daemon"}, false); err == nil {
+		if _, err := k.Find("db", &api.Run{Data: dir, User: "daemon"}, api.Run_HOME_READ_ONLY, false); err == nil {
 			t.Error("somebody else's folder was accepted")
 		}
 	}
@@ -204,7 +204,7 @@ func TestUsersAndHomesOutliveTheAgentsDataFolder(t *testing.T) {
 	needRoot(t)
 	k := newKeeper(t)
 	home := func(service string) string {
-		found, err := k.Find(service, &api.Run{}, true)
+		found, err := k.Find(service, &api.Run{}, api.Run_HOME_DATA, true)
 		do(t, err)
 		return found.Home
 	}
@@ -216,7 +216,8 @@ func TestUsersAndHomesOutliveTheAgentsDataFolder(t *testing.T) {
 		t.Errorf("the homes are %s and %s", other, own)
 	}
 	do(t, os.RemoveAll(k.IdentityDir+homesSuffix), os.WriteFile(k.IdentityDir+homesSuffix, nil, 0o600))
-	writeOrders(t, home("web-2023")) // A home that has no lasting place keeps nothing from starting, unless it had files.
+	_, err := k.Find("web-2023", &api.Run{}, api.Run_HOME_READ_ONLY, true) // A service that keeps no home needs no place for one.
+	do(t, err)
 	expectHomeMissed(t, k)
 }
 
@@ -241,7 +242,7 @@ func TestAHomeLeavesTheDataFolderWhileItsProgramRuns(t *testing.T) {
 		t.Error("the running program has lost its home")
 	}
 	empty(t, k.DataDir)
-	if found, _ := k.Find("db", &api.Run{}, true); !isFile(found.Home + "/orders") {
+	if found, _ := k.Find("db", &api.Run{}, api.Run_HOME_DATA, true); !isFile(found.Home + "/orders") {
 		t.Error("the next program has lost it")
 	}
 }
@@ -254,7 +255,7 @@ func TestAHomeLeavesADataFolderOnAnotherDisk(t *testing.T) {
 	do(t, unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""), unix.Mount("tmpfs", k.DataDir, "tmpfs", 0, ""))
 	id, err := ClaimIDs(UsersDir(k.DataDir), "db")
 	do(t, err, os.Chown(writeOrders(t, HomeIn(UsersDir(k.DataDir), id))+"/orders", int(id), int(id)))
-	found, err := k.Find("db", &api.Run{}, true)
+	found, err := k.Find("db", &api.Run{}, api.Run_HOME_DATA, true)
 	do(t, err, unix.Unmount(k.DataDir, 0))
 	if info, err := os.Stat(found.Home + "/orders"); err != nil || ownerOf(info) != id {
 		t.Errorf("the file is %v: %v", info, err)

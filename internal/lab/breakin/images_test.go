@@ -132,7 +132,7 @@ func TestAnImageCannotMakeRootTouchTheHost(t *testing.T) {
 			file := h.write(h.mail, "file", "")
 			must(0, os.Chmod(file, 0o666))(h.t)
 			h.runImage("honest", forgery{
-				script: "echo written >" + file + "; echo again >/dev/stdout", settings: "user: nobody, replace: start-first", mounts: []string{file + ":rw"},
+				script: "echo written >" + file + "; echo again >/dev/stdout", settings: "user: nobody, replace: start-first, drain: forever", mounts: []string{file + ":rw"},
 				entries: link(h.mail, "/elsewhere"),
 			})
 			h.expectUntouched(file, "written\n")

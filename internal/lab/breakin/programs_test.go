@@ -181,7 +181,7 @@ func TestAProgramCannotReadAnotherServicesBuild(t *testing.T) {
 // A stop-first service starts again only when the agent has found all of a dead supervisor's processes gone.
 func TestAProgramCannotPassForAnotherServicesProcess(t *testing.T) {
 	h := newSharedHost(t)
-	h.shipPython("victim", "replace: stop-first", `
+	h.shipPython("victim", "replace: stop-first, home: read-only", `
 import resource
 tell("again" if os.path.exists("mark") else "mark", "%d %d %d" % (resource.getrlimit(10)[0], os.getppid(), os.getpid()))`)
 	var mark, supervisorID, programID int

@@ -52,6 +52,7 @@ func (p *people) changeReplace() {
 	if p.spec.Run.Replace = api.Run_REPLACE_START_FIRST; p.chance(0.7) {
 		p.spec.Run.Replace = api.Run_REPLACE_STOP_FIRST
 	}
+	p.spec.Run.Home = api.Run_HOME_READ_ONLY // Otherwise the first stop-first release would make it data for good.
 	p.apply(false, false)
 }
 

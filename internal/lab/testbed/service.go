@@ -158,7 +158,7 @@ func (s *Service) Spec() *api.Service {
 		spec.Run.User = "" // The agents are not root either, and programs run as their user.
 	}
 	if s.StopFirst {
-		spec.Run.Replace = api.Run_REPLACE_STOP_FIRST
+		spec.Run.Replace, spec.Run.DrainStated = api.Run_REPLACE_STOP_FIRST, true
 	}
 	for _, stage := range s.Stages {
 		spec.Stages = append(spec.Stages, &api.RolloutStage{

@@ -25,7 +25,7 @@ type application struct {
 }
 
 func (a *app) applyCommand() *cobra.Command {
-	var retry, hold, allowStop, takeBack bool
+	var retry, hold, allowStop, takeBack, abandonData bool
 	var ifVersion int32
 	c := a.order("apply FILE", "Create or change the services in a file", func(ctx context.Context, key string, args []string) error {
 		services, err := servicefile.ReadAll(args[0])
@@ -34,6 +34,9 @@ func (a *app) applyCommand() *cobra.Command {
 		}
 		if ifVersion >= 0 && len(services) > 1 {
 			return usageError("--if-version is about one service, and %s has several", args[0])
+		}
+		if abandonData && len(services) > 1 {
+			return usageError("--abandon-data is about one service, and %s has several", args[0])
 		}
 		// Each service is an order of its own. So all that can be checked is checked before the first is given.
 		digest := groupDigest(services)
@@ -68,6 +71,7 @@ func (a *app) applyCommand() *cobra.Command {
 		for i, next := range applications {
 			request := &api.ApplyServiceRequest{
 				Key: next.key, Service: next.service, Retry: retry, RollOut: !hold, KeepOthersChanges: !takeBack, GroupDigest: digest,
+				AbandonData: abandonData,
 			}
 			if ifVersion >= 0 {
 				request.IfFileVersion = new(uint32(ifVersion))
@@ -92,6 +96,7 @@ func (a *app) applyCommand() *cobra.Command {
 	c.Flags().BoolVar(&takeBack, "take-back", false, "apply a file that undoes another operator's recent change")
 	c.Flags().Int32Var(&ifVersion, "if-version", -1, "apply only if the service is still at the `version` that plan showed")
 	c.Flags().BoolVar(&retry, "retry", false, "lift every bar that was set under other settings than the file's")
+	c.Flags().BoolVar(&abandonData, "abandon-data", false, "apply a file under which the home is data no longer, or that drops the folder of a release which was rolled back; no file is deleted")
 	c.Flags().BoolVar(&allowStop, "allow-stop", false, "apply a hosts section that stops the service on most of its hosts")
 	return c
 }
@@ -134,6 +139,11 @@ func (a *app) printApplied(ctx context.Context, path string, done application, a
 		a.printf("Now %s.", move)
 	} else if applied.HostCount == 0 {
 		a.printf("No host matches yet: compare its hosts section with `fleetwave hosts`.")
+	}
+	if fleet.HomeOf(service.Run) != api.Run_HOME_DATA {
+		if now, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service.Name}); err == nil && now.Goal.GetHomeIsData() {
+			a.printf("Its home is %s.", homeIsDataUnstated)
+		}
 	}
 	if namesOnly(service) {
 		a.printf("It has no canaries, so %s.", namedNotReverted)
@@ -195,6 +205,8 @@ func (a *app) hostsMoved(ctx context.Context, current *api.GetServiceResponse, n
 	}
 	return move, err
 }
+
+const homeIsDataUnstated = "data, although its file does not say so. State `home: data` or, if it keeps nothing there, run `fleetwave apply FILE --abandon-data`"
 
 const namedNotReverted = "a commit that fails on hosts is named as the likely culprit, but is not reverted"
 

@@ -14,5 +14,8 @@ func describeOldPrograms(old *api.OldPrograms) (text string) {
 	if hosts := old.GetKilled(); hosts.GetCount() > 0 {
 		text += fmt.Sprintf("; in the last day a program was killed after its drain on %s", count(hosts.Count, "host"))
 	}
+	if hosts := old.GetFailedToStop(); hosts.GetCount() > 0 {
+		text += fmt.Sprintf("; in the last day a program failed as it stopped on %s", count(hosts.Count, "host"))
+	}
 	return text
 }

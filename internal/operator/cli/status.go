@@ -147,6 +147,9 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 	t := newTable()
 	t.add("Service", s.Service)
 	t.add("State", serviceState(s, problems, nowMs)+describeOldPrograms(s.Health.GetOldPrograms()))
+	if s.Health.GetHomeIsDataUnstated() {
+		t.add("Home", homeIsDataUnstated)
+	}
 	addStages(t, s.Stages)
 	if s.StableBuild != "" && len(s.Stages) == 0 {
 		t.add("Stable", describeRelease(&api.Release{Build: s.StableBuild, Commit: s.StableCommit, BuiltFrom: s.StableBuiltFrom, Without: s.StableWithout}))

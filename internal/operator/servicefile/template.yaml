@@ -18,10 +18,12 @@ run:
   # The new program starts while the old one is still running. One that keeps data in files, such as a database, or
   # that must not run twice at once for any other reason, needs stop-first. Without it, writes are lost.
   # replace: stop-first
+  # data: db           # a folder that outlives builds, in $DATA; it needs replace and drain
+  # home: scratch      # $HOME is read-only but for .cache, unless it is scratch (new at each start) or data (as stop-first implies)
   # env: {LOG_LEVEL: info}
   # user: root
   # limits: {memory: 512MiB, cpu: 2, processes: 200}
-  # drain: 30s         # how long the old program has to finish its requests
+  # drain: 30s         # how long the old program has to finish its requests; one with data may have forever
 
 # Which hosts run it: all, unless narrowed by labels. name, region and rack count as labels.
 # hosts:

@@ -294,7 +294,7 @@ def no_stop_on_a_guess(f: Fleet) -> None:
 def slow_save(f: Fleet) -> None:
     """A program saves its writes only as it stops, and takes longer than the default drain. Its agent or its supervisor dies meanwhile."""
     run = {"data": "db", "env": open_up(f), "drainMs": 0}
-    accepted = f.order("ApplyService", service={"name": "unstated", "run": {"command": ["true"], "data": "db"}})
+    accepted = f.order("ApplyService", service={"name": "unstated", "run": {"command": ["true"], "data": "db", "drainMs": 1000}})
     f.fact("D78", not accepted, "a service with data was accepted, although it does not say how it is replaced")
     f.note("stop-first")
     f.run = run | {"replace": "REPLACE_STOP_FIRST"}

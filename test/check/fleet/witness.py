@@ -22,7 +22,7 @@ CONTAINER = DATA | {"runtime": "RUNTIME_CONTAINER"}
 # Each service's settings, its folder, how it keeps its writes, and whether its shell stays.
 KINDS = {
     "plain": (DATA, "$DATA", SYNCS, False),
-    "in-its-home": ({}, "$HOME", SYNCS, True),
+    "in-its-home": ({"home": "HOME_DATA", "replace": "REPLACE_STOP_FIRST"}, "$HOME", SYNCS, True),
     "behind-a-shell": (DATA, "$DATA", SAVES_AT_STOP, True),
     "contained": (CONTAINER, "$DATA", SAVES_AT_STOP, True),
 }
@@ -65,7 +65,7 @@ def apply(f: Fleet, service: str) -> None:
     settings, folder, keeps, shell_stays = KINDS[service]
     line = f'/usr/bin/redis-server --port "$PORT" --bind 127.0.0.1 --protected-mode no --dir "{folder}" {keeps}'
     run = {"command": ["/bin/sh", "-c", f"{line}; exit" if shell_stays else f"exec {line}"], "listen": f":{port_of(service)}", **settings}
-    f.must("P1", "ApplyService", service={"name": service, "run": run, "policy": {"wavesPercent": [100], "bakeMs": 0, "deadlineMs": 150_000}})
+    f.must("P1", "ApplyService", service={"name": service, "run": run, "drainsForever": True, "policy": {"wavesPercent": [100], "bakeMs": 0, "deadlineMs": 150_000}})
 
 
 def ship(f: Fleet, service: str, number: int) -> dict:

@@ -31,9 +31,8 @@ func ViewReadOnly(dir string) error {
 }
 
 func mountReadOnly(dir string) error {
-	var stat unix.Statfs_t
-	if err := unix.Statfs(dir, &stat); err != nil {
-		return fmt.Errorf("%s: %w", dir, err)
+	if _, err := os.Stat(dir); err != nil {
+		return err
 	}
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		return fmt.Errorf("making a mount namespace: %w", err)
@@ -42,7 +41,33 @@ func mountReadOnly(dir string) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return fmt.Errorf("detaching from the host's mounts: %w", err)
 	}
-	if err := unix.Mount(dir, dir, "", unix.MS_BIND, ""); err != nil {
+	return bindReadOnly(dir, 0)
+}
+
+// AlsoReadOnly makes further folders read-only, but for some within them and for what is mounted there. It must follow a successful ViewReadOnly.
+func AlsoReadOnly(dirs, writable []string) error {
+	for _, dir := range writable {
+		if len(dirs) == 0 {
+			break
+		}
+		if err := unix.Mount(dir, dir, "", unix.MS_BIND|unix.MS_REC, ""); err != nil && !errors.Is(err, unix.ENOENT) {
+			return fmt.Errorf("mounting %s: %w", dir, err)
+		}
+	}
+	for _, dir := range dirs {
+		if err := bindReadOnly(dir, unix.MS_REC); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func bindReadOnly(dir string, flags uintptr) error {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err != nil {
+		return fmt.Errorf("%s: %w", dir, err)
+	}
+	if err := unix.Mount(dir, dir, "", unix.MS_BIND|flags, ""); err != nil {
 		return fmt.Errorf("mounting %s: %w", dir, err)
 	}
 	// A remount clears the flags that it does not repeat.

@@ -1,0 +1,24 @@
+package rollout
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+)
+
+// keepHome returns the command that makes a service's home data everywhere, if one of its hosts has it so. That may come at any time, since
+// a host can be offline while the others are upgraded.
+func (s *service) keepHome(svc *state.Service) *api.Command {
+	if svc.DataHomeThrough != 0 || svc.Deleted {
+		return nil
+	}
+	hosts := s.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_HOME, "")
+	if hosts.IsEmpty() {
+		return nil
+	}
+	if names := s.someNames(roaring.And(hosts, s.state.Members(svc))); len(names) > 0 {
+		return &api.Command{Kind: &api.Command_KeepHome{KeepHome: names[0]}}
+	}
+	return nil
+}
