@@ -36,15 +36,19 @@ type world struct {
 	repo    string
 	service *api.Service
 
-	mu                   sync.Mutex
-	line                 []*api.Commit
-	dropped              []string
-	live                 string // the commit of the stable release
-	doubted, otherBranch bool
-	largest              int // batch
-	claimed              map[string]bool
-	lost                 bool
-	full                 bool // ObserveCommits refuses
+	mu          sync.Mutex
+	line        []*api.Commit
+	dropped     []string
+	live        string // the commit of the stable release
+	otherBranch bool
+	// waiting has the tips that builders may not follow, and accepted the one that an operator has accepted.
+	waiting   []string
+	accepted  string
+	readMsAgo *int64
+	largest   int // batch
+	claimed   map[string]bool
+	lost      bool
+	full      bool // ObserveCommits refuses
 	// mustWait is the answer to ExtendClaim, whose latest request is extended.
 	mustWait bool
 	extended *api.ExtendClaimRequest
@@ -111,7 +115,6 @@ func (w *world) builder(cfg Config) *builder {
 		w.t.Fatal(err)
 	}
 	b.controllers, b.stores = w, w
-	b.rewindAfter = -1 // The tests of stale answers put it back.
 	return b
 }
 
@@ -136,6 +139,7 @@ func (w *world) GetService(_ context.Context, req *api.GetServiceRequest) (*api.
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	answer := &api.GetServiceResponse{Service: w.service, Head: w.head(), Dropped: w.dropped, HeadOfOtherBranch: w.otherBranch}
+	answer.WaitingTips, answer.AcceptedTip, answer.BranchReadMsAgo = w.waiting, w.accepted, w.readMsAgo
 	answer.Goal = &api.GoalView{Stable: &api.Release{Commit: w.live}}
 	for _, c := range w.line {
 		if req.GetWithBranch() {
@@ -159,8 +163,14 @@ func (w *world) ObserveCommits(_ context.Context, req *api.ObserveCommitsRequest
 	if w.full || proto.Size(req) > 1<<20 {
 		return nil, wire.Refusal(connect.CodeInvalidArgument, errors.New("too much"))
 	}
-	w.otherBranch = w.otherBranch && req.Doubted
-	if w.doubted = req.Doubted; req.Rewritten {
+	if req.Doubted {
+		w.waiting = append(w.waiting, req.Tip)
+		return &api.Done{}, nil
+	}
+	if w.otherBranch, w.waiting = false, nil; !req.Partial {
+		w.accepted = ""
+	}
+	if req.Rewritten {
 		fmt.Fprint(&w.logs, "[rewritten]")
 		kept := 1 + slices.IndexFunc(w.line, func(c *api.Commit) bool { return c.Id == req.Fork })
 		for _, c := range w.line[kept:] {
@@ -168,6 +178,9 @@ func (w *world) ObserveCommits(_ context.Context, req *api.ObserveCommitsRequest
 		}
 		w.line = w.line[:kept]
 	}
+	w.dropped = slices.DeleteFunc(w.dropped, func(id string) bool {
+		return slices.ContainsFunc(req.Commits, func(c *api.Commit) bool { return c.Id == id })
+	})
 	w.line, w.largest = append(w.line, req.Commits...), max(w.largest, len(req.Commits))
 	return &api.Done{}, nil
 }
@@ -213,7 +226,7 @@ func (w *world) FinishRevert(_ context.Context, req *api.FinishRevertRequest) (*
 	return &api.Done{}, nil
 }
 
-func (w *world) publish(_ context.Context, _ *api.ClaimCommitResponse, build *artifact.Source, _ []*artifact.Source) (func(context.Context) error, error) {
+func (w *world) publish(_ context.Context, _ *api.ClaimCommitResponse, _ *api.Tree, build *artifact.Source, _ []*artifact.Source) (func(context.Context) error, error) {
 	data := make([]byte, build.Manifest.Size())
 	_, err := build.ReadAt(data, 0)
 	w.mu.Lock()
@@ -231,6 +244,24 @@ func (w *world) Write(p []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.logs.Write(p)
+}
+
+// catchUp has a builder report the branch. If that waits, an operator accepts its tip.
+func (w *world) catchUp(b *builder) {
+	w.t.Helper()
+	space, release := b.workspace("web")
+	defer release()
+	poll := func() error {
+		return b.poll(w.t.Context(), &watcher{service: "web", source: w.service.Source}, space.mirror)
+	}
+	err := poll()
+	if waiting, waits := errors.AsType[waitingTip](err); waits {
+		w.accepted = waiting.tip
+		err = poll()
+	}
+	if err != nil {
+		w.t.Fatal(err)
+	}
 }
 
 // outcome builds a commit, and says how that went.
@@ -279,11 +310,7 @@ func TestTheControllersFollowTheBranch(t *testing.T) {
 	b := w.builder(Config{})
 	expect := func(want string) {
 		t.Helper()
-		space, release := b.workspace("web")
-		defer release()
-		if err := b.poll(t.Context(), &watcher{service: "web", source: w.service.Source}, space.mirror); err != nil {
-			t.Fatal(err)
-		}
+		w.catchUp(b)
 		var got []string
 		for _, c := range w.line[max(0, len(w.line)-5):] {
 			got = append(got, c.Subject+strings.Repeat("+", len(c.Merged)))

@@ -25,9 +25,6 @@ var (
 	revertLine = regexp.MustCompile(`(?m)^(?: {4})*This reverts commit ([0-9a-f]{7,64})\b`)
 	// giteaRevert is the subject that the Revert button of Gitea and Forgejo writes.
 	giteaRevert = regexp.MustCompile(`^revert ([0-9a-f]{40}|[0-9a-f]{64})( \(#\d+\))?$`)
-	// dependsOnLine is the trailer with which an author names commits that a change needs, and commitID matches one of those.
-	dependsOnLine = regexp.MustCompile(`(?mi)^[ \t*-]*Depends-On[ \t]*:(.*(?:\n[ \t]+[0-9a-f]{7,64}\b.*)*)`)
-	commitID      = regexp.MustCompile(`\b[0-9a-f]{7,64}\b`)
 	// ownTrailers end the message of a revert that Fleetwave made.
 	ownTrailers = regexp.MustCompile(`(?m)^Fleetwave-Service: (\S+)\nFleetwave-Culprit: `)
 	// coauthorLine is how hosting services, and git itself, name the authors of the commits that they squash.
@@ -64,14 +61,6 @@ func (m *mirror) reverts(ctx context.Context, c commit) (ids []string, err error
 		ids = append(ids, slices.DeleteFunc(strings.Fields(objects), func(id string) bool { return !m.has(ctx, id) })...)
 	}
 	return ids, nil
-}
-
-// dependedOnIn returns the ids, whole or abbreviated, that a commit message's Depends-On trailers give.
-func dependedOnIn(message string) (ids []string) {
-	for _, line := range dependsOnLine.FindAllStringSubmatch(message, -1) {
-		ids = append(ids, commitID.FindAllString(strings.ToLower(line[1]), -1)...)
-	}
-	return ids
 }
 
 // revertedFor returns the service for which Fleetwave made this commit as a revert, or "" if it did not.

@@ -126,8 +126,11 @@ func remoteBranch(ctx context.Context, dir string, src *api.Source, branch strin
 func remoteRefs(ctx context.Context, dir string, src *api.Source, kind, pattern string) (map[string]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	address, login := hideLogin(src.Repository)
-	out, err := self().with(login...).git(ctx, dir, "ls-remote", kind, "--", address, pattern)
+	from, out := remoteOf(src.Repository), ""
+	err := refusedLogins.try(from, func() (err error) {
+		out, err = self().with(from.env...).with("LC_ALL=C").git(ctx, dir, "ls-remote", kind, "--", from.address, pattern)
+		return err
+	})
 	refs := map[string]string{}
 	for line := range strings.Lines(out) {
 		id, name, _ := strings.Cut(strings.TrimSpace(line), "\t")
@@ -142,14 +145,14 @@ func (m *mirror) fetch(ctx context.Context, src *api.Source) (tip string, err er
 		return "", err
 	}
 	defer m.mu.Unlock()
-	if err := m.open(ctx, src); err != nil {
+	if err := m.open(ctx, func() (string, error) { return remoteTip(ctx, filepath.Dir(m.dir), src) }); err != nil {
 		return "", err
 	}
 	refspecs := []string{"+refs/heads/" + src.Branch + ":" + tipRef}
 	if !src.WithoutTags && src.BuildCommand != "" {
 		refspecs = append(refspecs, "+refs/tags/*:refs/tags/*")
 	}
-	if err := m.fetchLocked(ctx, src, refspecs...); err != nil {
+	if err := m.fetchLocked(ctx, remoteOf(src.Repository), refspecs...); err != nil {
 		return "", err
 	}
 	// This can be silent for long, so it is no part of the fetch. If it fails, the mirror only takes more room.
@@ -159,7 +162,7 @@ func (m *mirror) fetch(ctx context.Context, src *api.Source) (tip string, err er
 	return m.git(ctx, "rev-parse", "--verify", tipRef)
 }
 
-func (m *mirror) fetchLocked(ctx context.Context, src *api.Source, refspecs ...string) error {
+func (m *mirror) fetchLocked(ctx context.Context, from remote, refspecs ...string) error {
 	patience := cmp.Or(m.patience, m.stallAfter, stallTimeout)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -173,11 +176,13 @@ func (m *mirror) fetchLocked(ctx context.Context, src *api.Source, refspecs ...s
 		}
 	}()
 
-	address, login := hideLogin(src.Repository)
 	said := tail.Buffer{MaxBytes: tailBytes}
-	args := append([]string{"fetch", "--progress", "--no-auto-gc", "--no-tags", "--prune", "--no-write-fetch-head", "--", address}, refspecs...)
-	_, err := m.account().with(login...).with("LC_ALL=C").watchGit(ctx, m.dir, io.MultiWriter(&m.fetching, &said), args...) // It is read in English.
-	m.opened, m.patience = err == nil, 0                                                                                    // An interrupted fetch can leave lock files.
+	args := append([]string{"fetch", "--progress", "--no-auto-gc", "--no-tags", "--prune", "--no-write-fetch-head", "--", from.address}, refspecs...)
+	err := refusedLogins.try(from, func() error {
+		_, err := m.account().with(from.env...).with("LC_ALL=C").watchGit(ctx, m.dir, io.MultiWriter(&m.fetching, &said), args...) // It is read in English.
+		return err
+	})
+	m.opened, m.patience = err == nil, 0 // An interrupted fetch can leave lock files.
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
 		m.patience = min(2*patience, maxPatience)
 		return errStalled
@@ -199,7 +204,7 @@ func (m *mirror) obtain(ctx context.Context, src *api.Source, commit string) err
 		return err
 	}
 	defer m.mu.Unlock()
-	return m.fetchLocked(ctx, src, commit)
+	return m.fetchLocked(ctx, remoteOf(src.Repository), commit)
 }
 
 func (m *mirror) has(ctx context.Context, commit string) bool {
@@ -207,8 +212,8 @@ func (m *mirror) has(ctx context.Context, commit string) bool {
 	return err == nil
 }
 
-// open makes the repository if need be, and clears the locks that a killed git leaves.
-func (m *mirror) open(ctx context.Context, src *api.Source) error {
+// open makes the repository if need be, and clears the locks that a killed git leaves. The id of any commit tells its format.
+func (m *mirror) open(ctx context.Context, anyCommit func() (string, error)) error {
 	if m.opened {
 		return nil
 	}
@@ -227,7 +232,7 @@ func (m *mirror) open(ctx context.Context, src *api.Source) error {
 	}
 	initialize := []string{"init", "--quiet", "--bare", "--template="}
 	if _, err := os.Stat(filepath.Join(m.dir, "HEAD")); err != nil {
-		tip, err := remoteTip(ctx, filepath.Dir(m.dir), src)
+		tip, err := anyCommit()
 		if err != nil {
 			return err
 		}
@@ -254,7 +259,14 @@ func (m *mirror) noteFailure(ctx context.Context, src *api.Source, err error) {
 	if failed, ofGit := errors.AsType[gitError](err); !ofGit || failed.command == "push" || failed.command == "ls-remote" {
 		return
 	}
-	if _, err := remoteTip(ctx, filepath.Dir(m.dir), src); err != nil || m.failures.Add(1) < maxMirrorFailures || m.lock(ctx) != nil {
+	if _, err := remoteTip(ctx, filepath.Dir(m.dir), src); err == nil && m.failures.Add(1) >= maxMirrorFailures {
+		m.discard(ctx)
+	}
+}
+
+// discard deletes the mirror.
+func (m *mirror) discard(ctx context.Context) {
+	if m.lock(ctx) != nil {
 		return
 	}
 	defer m.mu.Unlock()
@@ -427,9 +439,7 @@ func (m *mirror) describe(ctx context.Context, c commit, before string) error {
 	if c.Reverts, err = m.reverts(ctx, c); err != nil {
 		return err
 	}
-	c.DependsOn = dependedOnIn(c.message)
 	for _, one := range slices.Backward(merged) {
-		c.DependsOn = append(c.DependsOn, dependedOnIn(one.message)...)
 		if !slices.Contains(c.Reverts, one.Id) {
 			reverted, err := m.reverts(ctx, one)
 			if err != nil {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/user"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -48,6 +49,12 @@ func (a account) online() account {
 // self is the builder's own account. Its environment may hold the token that it enrolled with, which is not passed on.
 func self() account {
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "FLEETWAVE_") })
+	// Systemd gives a service of root's none. Git would then miss the settings and the logins that work at a prompt.
+	if os.Getenv("HOME") == "" {
+		if me, err := user.Current(); err == nil {
+			env = append(env, "HOME="+me.HomeDir)
+		}
+	}
 	return account{env: env, launch: runInProcessGroup}
 }
 

@@ -136,9 +136,9 @@ func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) 
 	if err != nil {
 		return "", nil, err
 	}
-	// The watcher finds out whether a replica is behind, or the branch has been wound back. In that case the job changes.
+	// Either a replica is behind, or the branch has been rewritten. The job changes if an operator accepts that.
 	line := append([]string{job.Culprit.Commit}, job.Later...)
-	if earlier, err := m.mayBeEarlier(ctx, src, line, line[len(line)-1], tip); err != nil || earlier {
+	if forward, err := m.includes(ctx, tip, line[len(line)-1]); err != nil || !forward {
 		return "", nil, cmp.Or(err, errMustWait)
 	}
 	later, err := m.commitsAfter(ctx, job, tip)

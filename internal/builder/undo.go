@@ -43,8 +43,6 @@ func (m *mirror) commitsAfter(ctx context.Context, job *api.RevertJob, tip strin
 	descendants, err := m.descendants(ctx, last, tip)
 	if err != nil {
 		return nil, err
-	} else if len(descendants) == 0 && tip != last {
-		return nil, refuse("the culprit is no longer on the branch")
 	}
 	for _, id := range job.Later {
 		if c, found := descendants[id]; found {
@@ -304,9 +302,15 @@ func (m *mirror) applyChange(ctx context.Context, tree, from, to string) (string
 	return m.merge(ctx, ours, theirs)
 }
 
-// merge returns the tree that merging two commits gives.
+// merge returns the tree that merging two commits gives, under the attributes of the first.
 func (m *mirror) merge(ctx context.Context, ours, theirs string, options ...string) (string, error) {
-	merged, err := m.git(ctx, slices.Concat([]string{"merge-tree", "--write-tree"}, options, []string{ours, theirs})...)
+	account, dir := m.account(), m.dir
+	if attributes, err := m.attributesOf(ctx, ours); err != nil {
+		return "", err
+	} else if attributes != "" {
+		account, dir = account.with("GIT_WORK_TREE="+attributes), attributes
+	}
+	merged, err := account.git(ctx, dir, slices.Concat([]string{"merge-tree", "--write-tree"}, options, []string{ours, theirs})...)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
 		return "", errConflict
 	} else if err != nil && strings.Contains(err.Error(), "unknown rev --write-tree") { // Older versions take the option for a commit.

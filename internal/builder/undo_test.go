@@ -32,12 +32,7 @@ func (w revertWorld) mergeAs(author string, branches ...string) string {
 // report has a new builder tell the controllers of the branch, and returns the newest commit that they then know.
 func (w revertWorld) report() *api.Commit {
 	w.t.Helper()
-	b := w.builder(Config{})
-	space, release := b.workspace("web")
-	defer release()
-	if err := b.poll(w.t.Context(), &watcher{service: "web", source: w.service.Source}, space.mirror); err != nil {
-		w.t.Fatal(err)
-	}
+	w.catchUp(w.builder(Config{}))
 	return w.line[len(w.line)-1]
 }
 

@@ -2,7 +2,6 @@ package builder
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -10,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -179,96 +177,13 @@ func TestACommitThatCannotBeCheckedOutHasFailed(t *testing.T) {
 		}
 		commit := w.git("commit-tree", "-p", "main", "-m", "odd", strings.TrimSpace(tree.String()))
 		w.git("push", "--force", "origin", commit+":refs/heads/main")
+		w.catchUp(b)
 		if got := w.outcome(b, commit); !strings.HasPrefix(got, "blamed: the commit cannot be checked out") {
 			t.Errorf("%s gave %q", name, got)
 		}
 		if w.revert(commit); w.git("-C", w.origin, "rev-parse", "main^{tree}") != w.git("rev-parse", "main^{tree}") {
 			t.Errorf("%s was not reverted: %v", name, w.reverts)
 		}
-	}
-}
-
-func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
-	w := newWorld(t)
-	b := w.builder(Config{})
-	w.write(".gitattributes", "*.bin filter=lfs\n")
-	pointerToDone := fmt.Sprintf("%sv1\noid sha256:%x\nsize 5\n", lfsPointerStart, sha256.Sum256([]byte("done\n")))
-	w.write("model.bin", pointerToDone)
-	w.write("fixture.txt", pointerToDone)
-	w.write("old.bin", "done\n")
-	os.Mkdir(filepath.Join(w.repo, "testdata"), 0o755)
-	w.write("testdata/.gitattributes", "*.bin !filter\n")
-	w.write("testdata/model.bin", pointerToDone)
-	os.Mkdir(filepath.Join(w.repo, "lib"), 0o755)
-	w.git("update-index", "--add", "--cacheinfo", "160000,"+strings.Repeat("1", 40)+",lib")
-	const (
-		pack           = "tar czf packed.tgz lib model.bin; echo done > out"
-		nested         = "mkdir out lib/inner; echo 'path = inner' > lib/.gitmodules; cp -r lib out"
-		pointer, empty = `blamed: "model.bin" is a pointer of Git LFS`, `blamed: "lib" is an empty submodule`
-	)
-	for _, step := range []struct{ script, paths, want string }{
-		{"touch lib/file; " + pack, "", pointer},
-		{"echo fetched > model.bin; " + pack, "", empty},
-		{"echo fetched > model.bin; git init -q lib; " + pack, "", empty},
-		{"touch lib/file; cat model.bin; echo done > model.bin; " + pack, "", "built: done"},
-		{"gzip -c model.bin > packed; mv packed model.bin; cp model.bin out", "", pointer},
-		{"echo done > model.bin; gzip -c model.bin > packed; mv packed model.bin; echo done > out", "", "built: done"},
-		{pack, "!lib !*.bin", "built: done"},
-		{"touch lib/file; mv model.bin out", "", pointer},
-		{"mkdir out; git archive HEAD lib old.bin | tar -x -C out", "", empty},
-		{nested, "", `blamed: "lib/inner" is an empty submodule`},
-		{"mkdir -p out/var/lib; echo done > out/file", "", "built"},
-		{"cat model.bin; head -c 20000 /dev/zero > model.bin; echo done > out", "", "built: done"},
-		{nested, "!lib/inner", "built"},
-		{"ln model.bin out", "", pointer},
-		{"mkdir out; echo done > out/file; mv lib out", "", empty},
-		{"gzip model.bin; mv model.bin.gz out", "", pointer},
-		{"cat model.bin; rm -r model.bin lib; mkdir lib; touch lib/file; echo done > model.bin; cp model.bin out", "", "built: done"},
-		{"mkdir -p .git/lfs/objects; cat model.bin; rm model.bin; echo done > model.bin; mv model.bin out", "", "built: done"},
-		{"mkdir out; echo done > out/a; cp model.bin out; echo fetched > model.bin", "", pointer},
-		{"mkdir -p .git/lfs/objects; cp model.bin out; rm model.bin", "", pointer},
-		{"mkdir out; git show HEAD:model.bin > out/model.bin", "", pointer},
-		// The first of these is at fault and the second is sound, and nothing tells them apart.
-		{"mkdir out; cp model.bin out/fixture.txt; echo done > model.bin", "", `blamed: "fixture.txt" in the output may be a pointer`},
-		{"mkdir out; cp -r testdata out; echo done > model.bin", "", `blamed: "testdata/model.bin" in the output may be a pointer`},
-		// A build that does not need them is sound.
-		{"cp fixture.txt out", "", "built"},
-		{"mkdir out; cp -r testdata out", "", "built"},
-		{"cp old.bin out", "", "built: done"},
-		{"mkdir out; cp fixture.txt out", "", "built"},
-		{"git status; echo done > out", "", "built: done"},
-		{"rm model.bin; echo done > out", "", "built: done"},
-	} {
-		w.service.Source.Paths = strings.Fields(step.paths)
-		if got := w.outcome(b, w.script(step.script)); !strings.HasPrefix(got, step.want) {
-			t.Errorf("%q gave %q, want %q", step.script, got, step.want)
-		}
-	}
-}
-
-func TestABuildThatFetchesThousandsOfFilesMayLeaveOneThatItDoesNotNeed(t *testing.T) {
-	dir := t.TempDir()
-	files := make([]externalFile, 9000)
-	write := func(i int, text string) {
-		files[i].path = fmt.Sprint(i)
-		if err := os.WriteFile(filepath.Join(dir, files[i].path), []byte(text), 0o644); err != nil {
-			t.Fatal(err)
-		}
-	}
-	for i := range files {
-		write(i, lfsPointerStart)
-	}
-	watched := checkout{dir: dir}.watchPlaceholders(files)
-	defer watched.close()
-	for i := range len(files) - 1 {
-		write(i, strings.Repeat("fetched", 10))
-	}
-	if failure, _ := commitFailure(watched.check()); failure != "" {
-		t.Error(failure)
-	}
-	watched.opened.err = syscall.ENOSPC
-	if failure, own := commitFailure(watched.check()); own == nil {
-		t.Errorf("a builder that has run out of watches should let the commit go, and said %q", failure)
 	}
 }
 

@@ -13,7 +13,15 @@ import (
 
 // CommandsDigest names the settings that decide what a commit's build is, and whether it passes.
 func CommandsDigest(src *api.Source) string {
-	return digestOfTexts([]string{src.GetBuildCommand(), src.GetVerifyCommand(), src.GetOutput()})
+	texts := []string{src.GetBuildCommand(), src.GetVerifyCommand(), src.GetOutput()}
+	// To omit external files is what builders did before there was a choice, so that leaves the digest as it was.
+	if src.GetSubmodules() == api.Source_EXTERNAL_FETCH {
+		texts = append(texts, "submodules")
+	}
+	if src.GetLfs() == api.Source_EXTERNAL_FETCH {
+		texts = append(texts, "lfs")
+	}
+	return digestOfTexts(texts)
 }
 
 // ReadingDigest names the settings that decide which commits a builder reports, and what it says of them.

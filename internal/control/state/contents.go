@@ -81,6 +81,9 @@ func (svc *Service) treesBuiltInto(build string) (origins []*api.Release) {
 			}
 		}
 	}
+	for _, tree := range slices.Backward(svc.Build(build).GetTrees()) { // Their builders may never have reported.
+		origins = append(origins, &api.Release{Commit: tree.Commit, Without: tree.Without})
+	}
 	return origins
 }
 

@@ -28,6 +28,11 @@ func TestABuildThatLeavesACommitOutIsNotShippedByItsID(t *testing.T) {
 			upload := &api.RegisterBuildRequest{Build: build, Commit: c.Id, Attempt: c.Rebuilds + 1}
 			l.Must(&api.Command{Kind: &api.Command_RegisterBuild{RegisterBuild: upload}})
 		},
+		"abandoned, and no longer wanted": func(l *Log, c *api.Commit, build string) {
+			upload := &api.RegisterBuildRequest{Build: build, Commit: c.Id, Attempt: c.Rebuilds + 1, Tree: tree}
+			l.Must(&api.Command{Kind: &api.Command_RegisterBuild{RegisterBuild: upload}})
+			l.Must(freeOrder("risky"))
+		},
 		"a probe": func(l *Log, c *api.Commit, build string) {
 			c.Probe, c.ProbeBaseSeq = &api.BuildResult{Build: build}, l.Svc().ShippedSeq
 		},

@@ -39,7 +39,7 @@ func sourceFields(s *api.Source) fields {
 		"branch": text(&s.Branch),
 		// Run by `bash -e -o pipefail` in a new checkout. Leave it out, with `output`, if your own CI builds.
 		"build": textOrNone(&s.BuildCommand),
-		// The file or folder that the build leaves. A symlink or the whole checkout is uploaded without deltas.
+		// The file or folder that the build leaves, less any `.git`. A symlink or the whole checkout is uploaded without deltas.
 		"output": textOrNone(&s.Output),
 		// Run once the output is hashed, such as `sha256sum -c out.sums`. After a failure the commit is built once more.
 		"verify": text(&s.VerifyCommand),
@@ -47,6 +47,10 @@ func sourceFields(s *api.Source) fields {
 		"platform": text(&s.Platform),
 		// Whether a checkout has the repository's tags, as of the builder's last fetch. Default: `true`.
 		"tags": func(v value) { s.WithoutTags = v.oneOf("true", "false") == "false" },
+		// `fetch` or `omit`. A commit that has a submodule is built only once this is stated.
+		"submodules": external(&s.Submodules),
+		// `fetch` or `omit` the files of Git LFS. A commit that has one is built only once this is stated. Builders need git-lfs to fetch.
+		"lfs": external(&s.Lfs),
 		// A longer build has failed. Default: `20m`.
 		"timeout": positiveMillis(&s.BuildTimeoutMs),
 		// How often builders look for commits. Default: `1s`.
@@ -70,6 +74,12 @@ func sourceFields(s *api.Source) fields {
 		"push_credential": text(&s.PushCredential),
 		// Gives each commit a status in GitHub, GitLab or Gitea.
 		"forge": section(&s.Forge, forgeFields),
+	}
+}
+
+func external(into *api.Source_External) func(value) {
+	return func(v value) {
+		*into = map[string]api.Source_External{"fetch": api.Source_EXTERNAL_FETCH, "omit": api.Source_EXTERNAL_OMIT}[v.oneOf("fetch", "omit")]
 	}
 }
 

@@ -9,8 +9,8 @@ def scenario():
     git('reset', '-q', '--hard', first)
     if CONTROL:
         commit('on top', top=1)
-    push()
-    need(until(lambda: 'in place of' in fw('status', 'web')[1] or stage(mistake) == 'dropped', 9), 'the force push was not seen')
+    push(accept=CONTROL)
+    need(until(lambda: 'force push' in ' '.join(fw('status', 'web')[1].split()) or stage(mistake) == 'dropped', 9), 'the force push was not seen')
     show('status', 'web')
     need(stage(mistake) in ('waiting', 'building', 'dropped'), 'the commit was built too soon')
     shipped = until(lambda: ever(lambda files: 'mistake' in files), 40)

@@ -18,6 +18,7 @@ def scenario():
         write('theme/style.css', 'body {}')
         git('add', '-A', at='theme'), git('commit', '-qm', 'A theme', at='theme')
         git('-c', 'protocol.file.allow=always', 'submodule', 'add', '-q', os.path.abspath('theme'), 'theme')
+    git('config', 'core.hooksPath', '/dev/null')
     first = merge('Begin')
     apply(file)
     ended = fate(first)

@@ -23,7 +23,9 @@ def push(version, *files):
     web('src', version)
     for name in files:
         write(f'src/{name}', '')
-    git('add', '-A'), git('commit', '-q', '-m', version), git('push', '-q', '-f', 'origin', 'main')
+    git('add', '-A'), git('commit', '-q', '-m', version)
+    if run('git', '-C', 'src', 'push', '-q', 'origin', 'main')[0] != 0:
+        git('push', '-q', '-f', 'origin', 'main'), fw('accept', git('rev-parse', 'HEAD'))
     return git('rev-parse', 'HEAD')
 
 

@@ -12,11 +12,11 @@ def scenario():
         git('reset', '-q', '--hard', 'HEAD~')
     if CASE:
         commit('on top')
-    push(), time.sleep(5)
+    push(accept=CASE), time.sleep(5)
     said = ' '.join(show('status', 'web', lines=30)[1].split())
     spread = all_serve('harm', 55)
     tell(bad)
-    return bool(spread) and ('in place of' in said or where(bad).get('commit', {}).get('dropped'))
+    return bool(spread) and ('force push' in said or where(bad).get('commit', {}).get('dropped'))
 
 
 main(scenario)

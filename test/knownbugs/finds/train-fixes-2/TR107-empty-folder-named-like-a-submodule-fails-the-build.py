@@ -4,7 +4,7 @@ from trainlib import *
 
 
 def scenario():
-    begin(build='cp -r app out; mkdir -p out/var/data')
+    begin(build='cp -r app out; mkdir -p out/var/data', submodules='omit')
     name = 'samples' if CONTROL else 'data'
     os.mkdir('src/' + name)
     git('update-index', '--add', '--cacheinfo', f'160000,{"1" * 40},{name}')

@@ -63,8 +63,12 @@ def head():
     return git('rev-parse', 'HEAD')
 
 
-def push(branch='main'):
-    git('push', '-q', '-f', 'origin', f'HEAD:refs/heads/{branch}')
+def push(branch='main', accept=True):
+    """Pushes by force if need be. If the fleet then waits for an order, it gives that."""
+    if run('git', '-C', 'src', 'push', '-q', 'origin', f'HEAD:refs/heads/{branch}')[0] != 0:
+        git('push', '-q', '-f', 'origin', f'HEAD:refs/heads/{branch}')
+        if accept:
+            fw('accept', head())
     return head()
 
 
@@ -142,7 +146,9 @@ def live(commit):
 
 
 def seen(commit):
-    need(until(lambda: where(commit), 40), f'commit {commit[:8]} was not seen')
+    """Waits until the fleet knows a commit. One that brings a dropped commit back needs an order."""
+    waits = lambda: f'fleetwave accept {commit[:12]}' in fw('where', commit)[1] and fw('accept', commit)
+    need(until(lambda: where(commit) or waits() and None, 40), f'commit {commit[:8]} was not seen')
     return commit
 
 

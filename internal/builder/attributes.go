@@ -1,0 +1,59 @@
+package builder
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+)
+
+// Git merges a file as .gitattributes says, such as with merge=union, but reads those only from a work tree. It can be given a commit in
+// its place only from version 2.41. So a merge in the mirror gets a work tree that has nothing but the attributes.
+
+// attributesOf returns a folder with the .gitattributes of a commit, or "" if it has none. Commits with the same ones share a folder.
+func (m *mirror) attributesOf(ctx context.Context, commit string) (string, error) {
+	listed, err := m.git(ctx, "ls-tree", "-r", "-z", commit)
+	if err != nil {
+		return "", err
+	}
+	var files []indexEntry
+	for line := range strings.SplitSeq(listed, "\x00") {
+		head, name, _ := strings.Cut(line, "\t")
+		if path.Base(name) == ".gitattributes" && strings.HasPrefix(head, "100") && filepath.IsLocal(name) { // Git follows no link to one.
+			files = append(files, indexEntry{path: name, object: head[strings.LastIndex(head, " ")+1:]})
+		}
+	}
+	if len(files) == 0 {
+		return "", nil
+	}
+	dir := filepath.Join(m.dir, fmt.Sprintf("attributes-%.16x", sha256.Sum256(fmt.Appendf(nil, "%q", files))))
+	if _, err := os.Stat(dir); err == nil {
+		return dir, nil
+	}
+
+	unfinished, err := os.MkdirTemp(m.dir, "attributes-")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(unfinished)
+	for _, file := range files {
+		text, err := m.git(ctx, "cat-file", "blob", file.object)
+		if err != nil {
+			return "", err
+		}
+		to := filepath.Join(unfinished, file.path)
+		if err := os.MkdirAll(filepath.Dir(to), 0o700); err != nil {
+			return "", err
+		} else if err := atomicfile.WriteFile(to, []byte(text+"\n"), 0o600); err != nil {
+			return "", err
+		}
+	}
+	_ = os.Rename(unfinished, dir) // Another merge may have been quicker.
+	_, err = os.Stat(dir)
+	return dir, err
+}
