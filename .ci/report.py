@@ -12,7 +12,8 @@ RESULT_LINES = {
     "check-trains": r"(?P<name>[\w-]+): (?P<verdict>ok|FAIL|ERROR), (?P<seconds>\d+) s",
     "known-bugs": r"(?P<name>\w+)/.*: (?P<verdict>ok|FAIL), .*, (?P<seconds>\d+) s",
 }
-ERROR_LINE = r"FAIL: |DATA RACE|^panic: |_test\.go:\d+: |VIOLATION|HARNESS ERROR|: FAIL, "
+OWN_ERROR = r"DATA RACE|^panic: |_test\.go:\d+: "
+ERROR_LINE = OWN_ERROR + r"|(?<!--- )FAIL: |VIOLATION|HARNESS ERROR|: FAIL, "
 WIDTH = 500
 
 
@@ -62,7 +63,8 @@ def read(result: Result) -> Report:
         report.seconds = {job.tests[0]: result.seconds}
 
     for package, test in failed:
-        if not any(other.startswith(f"{test}/") for _, other in failed):
+        # A subtest's panic is among its parent's lines.
+        if not any(other.startswith(f"{test}/") for _, other in failed) or any(re.search(OWN_ERROR, line) for line in output[package, test]):
             report.explanation += explain(f"{test} of {package}", output[package, test])
     if result.exit_code and not report.explanation:
         everything = [line for lines in output.values() for line in lines]
