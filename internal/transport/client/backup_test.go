@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 
 	"connectrpc.com/connect"
 
@@ -20,17 +21,19 @@ func (s *stage) Backup(_ context.Context, _ *api.BackupRequest, out *connect.Ser
 }
 
 func TestABackupBeginsAgainAfterAChangeOfLeader(t *testing.T) {
-	for _, interruption := range []error{deposed, noMajority, errDies} {
-		s := newStage(t, interruption, nil)
-		s.controller("near")
-		if backup, err := New(s.operator()).ReadBackup(t.Context()); string(backup) != "first,last" || err != nil {
-			t.Errorf("after %q the backup is %q: %v", interruption, backup, err)
+	synctest.Test(t, func(t *testing.T) {
+		for _, interruption := range []error{deposed, noMajority, errDies} {
+			s := newStage(t, interruption, nil)
+			s.controller("near")
+			if backup, err := New(s.operator()).ReadBackup(t.Context()); string(backup) != "first,last" || err != nil {
+				t.Errorf("after %q the backup is %q: %v", interruption, backup, err)
+			}
 		}
-	}
 
-	s := newStage(t, barred, nil)
-	s.controller("near")
-	if backup, err := New(s.operator()).ReadBackup(t.Context()); backup != nil || !Refused(err) {
-		t.Errorf("after a refusal the backup is %q: %v", backup, err)
-	}
+		s := newStage(t, barred, nil)
+		s.controller("near")
+		if backup, err := New(s.operator()).ReadBackup(t.Context()); backup != nil || !Refused(err) {
+			t.Errorf("after a refusal the backup is %q: %v", backup, err)
+		}
+	})
 }

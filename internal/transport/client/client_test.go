@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,10 +23,12 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
+	"github.com/fleetwave/fleetwave/internal/transport/wire/wiretest"
 )
 
 // A stage is a fleet whose controllers give scripted answers, over real connections.
@@ -64,10 +67,7 @@ func (s *stage) add(n *api.Node) *api.Node {
 
 func (s *stage) serve(role api.Role, region string) (*api.Node, *wire.Server) {
 	id := s.Identity(&api.Node{Name: fmt.Sprint(region, len(s.servers)), Role: role, Region: region})
-	server, err := wire.Listen("127.0.0.1:0", id)
-	if err != nil {
-		s.t.Fatal(err)
-	}
+	server := wiretest.Serve(id)
 	s.t.Cleanup(func() { server.Close() })
 	mux := http.NewServeMux()
 	mux.Handle(apiconnect.NewControlHandler(s))
@@ -89,10 +89,7 @@ func (s *stage) controller(region string) *api.Node {
 
 // frozen adds a controller whose kernel still takes connections.
 func (s *stage) frozen(region string) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		s.t.Fatal(err)
-	}
+	listener := wiretest.Listen()
 	s.t.Cleanup(func() { listener.Close() })
 	s.add(&api.Node{Role: api.Role_ROLE_CONTROLLER, Region: region, Address: listener.Addr().String()})
 	return listener
@@ -144,7 +141,9 @@ func (s *stage) WatchStatus(ctx context.Context, _ *api.StatusRequest,
 		if err := stream.Send(&api.StatusResponse{AgeMs: time.Hour.Milliseconds()}); err != nil {
 			return err
 		}
-		time.Sleep(time.Millisecond)
+		if !wait.Sleep(ctx, time.Millisecond) {
+			return nil
+		}
 	}
 	stream.Send(&api.StatusResponse{})
 	<-ctx.Done()
@@ -178,117 +177,128 @@ func TestFateOfAnOrder(t *testing.T) {
 			"unknown", 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newStage(t, c.script...)
-			for range 3 {
-				s.controller("far")
-			}
-			client := New(s.operator())
-			client.Patience = 0
-			_, err := client.Freeze(t.Context(), &api.ServiceOrder{})
-			keys, _ := s.record()
-			if fate(err) != c.want || len(keys) != c.attempts {
-				t.Errorf("%s after %d attempts (%v), want %s after %d", fate(err), len(keys), err, c.want, c.attempts)
-			}
-			if keys[0] == "" || len(slices.Compact(keys)) != 1 {
-				t.Errorf("the keys were %q", keys)
-			}
+			synctest.Test(t, func(t *testing.T) {
+				s := newStage(t, c.script...)
+				for range 3 {
+					s.controller("far")
+				}
+				client := New(s.operator())
+				client.Patience = 0
+				_, err := client.Freeze(t.Context(), &api.ServiceOrder{})
+				keys, _ := s.record()
+				if fate(err) != c.want || len(keys) != c.attempts {
+					t.Errorf("%s after %d attempts (%v), want %s after %d", fate(err), len(keys), err, c.want, c.attempts)
+				}
+				if keys[0] == "" || len(slices.Compact(keys)) != 1 {
+					t.Errorf("the keys were %q", keys)
+				}
+			})
 		})
 	}
 }
 
 func TestTheFirstCommandWaitsLongerForAFleetThatIsBeingFounded(t *testing.T) {
-	t.Parallel()
-	founding := wire.Refusal(connect.CodeUnavailable, errors.New("no majority"))
-	founding.Meta().Set(wire.FoundingHeader, "true")
-	s := newStage(t, founding)
-	s.controller("near")
-	founder, err := s.NewIdentity(&api.Node{Name: "ann", Role: api.Role_ROLE_ADMIN}, s.Sign(&api.MemberList{Servers: s.servers}))
-	if err != nil {
-		t.Fatal(err)
-	}
-	c, began := New(founder), time.Now()
-	c.Patience = 500 * time.Millisecond
-	_, err = c.Freeze(t.Context(), &api.ServiceOrder{})
-	if took := time.Since(began); Message(err) == "no majority" && took < longWaitFactor*c.Patience {
-		t.Errorf("it gave up after %v", took)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		founding := wire.Refusal(connect.CodeUnavailable, errors.New("no majority"))
+		founding.Meta().Set(wire.FoundingHeader, "true")
+		s := newStage(t, founding)
+		s.controller("near")
+		founder, err := s.NewIdentity(&api.Node{Name: "ann", Role: api.Role_ROLE_ADMIN}, s.Sign(&api.MemberList{Servers: s.servers}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		c, began := New(founder), time.Now()
+		c.Patience = 500 * time.Millisecond
+		_, err = c.Freeze(t.Context(), &api.ServiceOrder{})
+		if took := time.Since(began); Message(err) == "no majority" && took < longWaitFactor*c.Patience {
+			t.Errorf("it gave up after %v", took)
+		}
+	})
 }
 
 func TestAFounderIsRefusedPromptlyByAFleetThatHasLostItsMajority(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, noMajority)
-	s.controller("near")
-	founder, err := s.NewIdentity(&api.Node{Name: "ann", Role: api.Role_ROLE_ADMIN}, s.Sign(&api.MemberList{Servers: s.servers}))
-	if err != nil {
-		t.Fatal(err)
-	}
-	c, attempts := New(founder), 0
-	c.Patience = time.Second
-	c.Observe = func(*api.Node, string, proto.Message) func(proto.Message, error) {
-		attempts++
-		return func(proto.Message, error) { time.Sleep(c.Patience) } // One attempt uses it up.
-	}
-	if _, err = c.Freeze(t.Context(), &api.ServiceOrder{}); !Refused(err) || attempts != 1 {
-		t.Errorf("after %d attempts it got %v", attempts, err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, noMajority)
+		s.controller("near")
+		founder, err := s.NewIdentity(&api.Node{Name: "ann", Role: api.Role_ROLE_ADMIN}, s.Sign(&api.MemberList{Servers: s.servers}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		c, attempts := New(founder), 0
+		c.Patience = time.Second
+		c.Observe = func(*api.Node, string, proto.Message) func(proto.Message, error) {
+			attempts++
+			return func(proto.Message, error) { time.Sleep(c.Patience) } // One attempt uses it up.
+		}
+		if _, err = c.Freeze(t.Context(), &api.ServiceOrder{}); !Refused(err) || attempts != 1 {
+			t.Errorf("after %d attempts it got %v", attempts, err)
+		}
+	})
 }
 
 func TestOrderThatReachedNobodyIsRefused(t *testing.T) {
-	t.Parallel()
-	s := newStage(t)
-	s.dead("near")
-	s.frozen("far")
-	c := New(s.operator())
-	c.Patience = 0
-	if _, err := c.Freeze(t.Context(), &api.ServiceOrder{}); fate(err) != "refused" ||
-		connect.CodeOf(err) != connect.CodeUnavailable {
-		t.Errorf("%s: %v", fate(err), err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		s.dead("near")
+		s.frozen("far")
+		c := New(s.operator())
+		c.Patience = 0
+		if _, err := c.Freeze(t.Context(), &api.ServiceOrder{}); fate(err) != "refused" ||
+			connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("%s: %v", fate(err), err)
+		}
+	})
 }
 
 func TestControllersWordOutranksTheNetworks(t *testing.T) {
-	s := newStage(t, noMajority)
-	s.controller("near")
-	s.dead("far")
-	c := New(s.operator())
-	c.Patience = 0
-	if _, err := c.Freeze(t.Context(), &api.ServiceOrder{}); Message(err) != "no majority" {
-		t.Error(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, noMajority)
+		s.controller("near")
+		s.dead("far")
+		c := New(s.operator())
+		c.Patience = 0
+		if _, err := c.Freeze(t.Context(), &api.ServiceOrder{}); Message(err) != "no majority" {
+			t.Error(err)
+		}
+	})
 }
 
 func TestPrefersItsRegionAndThenWhatWorks(t *testing.T) {
-	s := newStage(t, nil, noMajority, nil)
-	s.controller("far")
-	s.controller("near")
-	s.controller("far")
-	c := New(s.operator())
-	for range 4 {
-		c.Freeze(t.Context(), &api.ServiceOrder{})
-	}
-	_, asked := s.record()
-	if len(asked) != 5 || asked[0] != "near1" || asked[1] != "near1" || asked[2] == "near1" ||
-		len(slices.Compact(asked)) != 2 {
-		t.Errorf("asked %q", asked)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, nil, noMajority, nil)
+		s.controller("far")
+		s.controller("near")
+		s.controller("far")
+		c := New(s.operator())
+		for range 4 {
+			c.Freeze(t.Context(), &api.ServiceOrder{})
+		}
+		_, asked := s.record()
+		if len(asked) != 5 || asked[0] != "near1" || asked[1] != "near1" || asked[2] == "near1" ||
+			len(slices.Compact(asked)) != 2 {
+			t.Errorf("asked %q", asked)
+		}
+	})
 }
 
 func TestImpatientCallerGetsPastAFrozenController(t *testing.T) {
-	s := newStage(t, nil)
-	s.frozen("near")
-	s.controller("far")
-	c := New(s.operator())
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
-	defer cancel()
-	c.Freeze(ctx, &api.ServiceOrder{})
-	if next := c.candidates()[0]; next.Region != "far" {
-		t.Errorf("the next call would start at %v", next)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, nil)
+		s.frozen("near")
+		s.controller("far")
+		c := New(s.operator())
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		defer cancel()
+		c.Freeze(ctx, &api.ServiceOrder{})
+		if next := c.candidates()[0]; next.Region != "far" {
+			t.Errorf("the next call would start at %v", next)
+		}
+	})
 }
 
 // freezable passes one connection on until freeze is called, and then keeps it open and silent.
 func freezable(t *testing.T, listener net.Listener, to string) (freeze func()) {
-	upstream, err := net.Dial("tcp", to)
+	upstream, err := wire.DialTCP(t.Context(), "tcp", to)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -304,60 +314,67 @@ func freezable(t *testing.T, listener net.Listener, to string) (freeze func()) {
 }
 
 func TestMovesOnFromAControllerThatFreezesMidConnection(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, nil)
-	freeze := freezable(t, s.frozen("near"), s.controller("far").Address)
-	c := New(s.operator())
-	c.Freeze(t.Context(), &api.ServiceOrder{})
-	freeze()
-	// Only the pings can end the first attempt before this deadline.
-	ctx, cancel := context.WithTimeout(t.Context(), answerTimeout)
-	defer cancel()
-	if _, err := c.Freeze(ctx, &api.ServiceOrder{}); err != nil {
-		t.Error(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, nil)
+		freeze := freezable(t, s.frozen("near"), s.controller("far").Address)
+		c := New(s.operator())
+		c.Freeze(t.Context(), &api.ServiceOrder{})
+		freeze()
+		// Only the pings can end the first attempt before this deadline.
+		ctx, cancel := context.WithTimeout(t.Context(), answerTimeout)
+		defer cancel()
+		if _, err := c.Freeze(ctx, &api.ServiceOrder{}); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestPinnedAsksOneControllerOnce(t *testing.T) {
-	s := newStage(t, noMajority, nil)
-	s.controller("near")
-	_, err := Pinned(s.operator(), s.controller("far")).Freeze(t.Context(), &api.ServiceOrder{})
-	if _, asked := s.record(); fate(err) != "refused" || !slices.Equal(asked, []string{"far1"}) {
-		t.Errorf("asked %q: %v", asked, err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, noMajority, nil)
+		s.controller("near")
+		_, err := Pinned(s.operator(), s.controller("far")).Freeze(t.Context(), &api.ServiceOrder{})
+		if _, asked := s.record(); fate(err) != "refused" || !slices.Equal(asked, []string{"far1"}) {
+			t.Errorf("asked %q: %v", asked, err)
+		}
+	})
 }
 
 func TestWatchListensToARelayUntilItDies(t *testing.T) {
-	s := newStage(t)
-	s.controller("near")
-	_, relay := s.serve(api.Role_ROLE_RELAY, "far")
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	next := []func(){func() { relay.Close() }, cancel}
-	New(s.operator()).Watch(ctx, &api.StatusRequest{}, func(*api.StatusResponse) { next[0](); next = next[1:] })
-	if _, asked := s.record(); !slices.Equal(asked, []string{"far1", "near0"}) {
-		t.Errorf("asked %q", asked)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		s.controller("near")
+		_, relay := s.serve(api.Role_ROLE_RELAY, "far")
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		next := []func(){func() { relay.Close() }, cancel}
+		New(s.operator()).Watch(ctx, &api.StatusRequest{}, func(*api.StatusResponse) { next[0](); next = next[1:] })
+		if _, asked := s.record(); !slices.Equal(asked, []string{"far1", "near0"}) {
+			t.Errorf("asked %q", asked)
+		}
+	})
 }
 
 func TestWatchWaitsWithARelayIfNobodyHasALeader(t *testing.T) {
-	s := newStage(t)
-	s.leaderless = true
-	s.controller("near")
-	s.serve(api.Role_ROLE_RELAY, "far")
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	seen := 0
-	New(s.operator()).Watch(ctx, &api.StatusRequest{}, func(*api.StatusResponse) {
-		if _, asked := s.record(); len(asked) > 2 {
-			if seen++; seen == 10 {
-				cancel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		s.leaderless = true
+		s.controller("near")
+		s.serve(api.Role_ROLE_RELAY, "far")
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		seen := 0
+		New(s.operator()).Watch(ctx, &api.StatusRequest{}, func(*api.StatusResponse) {
+			if _, asked := s.record(); len(asked) > 2 {
+				if seen++; seen == 10 {
+					cancel()
+				}
 			}
+		})
+		if _, asked := s.record(); !slices.Equal(asked, []string{"far1", "near0", "far1"}) {
+			t.Errorf("asked %q", asked)
 		}
 	})
-	if _, asked := s.record(); !slices.Equal(asked, []string{"far1", "near0", "far1"}) {
-		t.Errorf("asked %q", asked)
-	}
 }
 
 func (s *stage) token(addresses ...string) string {
@@ -365,79 +382,85 @@ func (s *stage) token(addresses ...string) string {
 }
 
 func TestEnrolmentAsksForTheSameKeyUntilItHasCredentials(t *testing.T) {
-	s := newStage(t, errDies, barred, noMajority, nil)
-	dir, token := filepath.Join(t.TempDir(), "id"), s.token(s.controller("near").Address)
-	if _, err := Enrol(t.Context(), dir, token, &api.Node{Name: "web1"}); err == nil {
-		t.Fatal("the first run should have failed")
-	}
-	if _, err := identity.Load(dir); !errors.Is(err, identity.ErrNotEnrolled) {
-		t.Fatal(err)
-	}
-	if _, err := Enrol(t.Context(), dir, token, &api.Node{Name: "web1"}); err != nil {
-		t.Fatal(err)
-	}
-	id, err := identity.Load(dir)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if keys, _ := s.record(); !slices.Equal(slices.Compact(keys), []string{string(id.Node().PublicKey)}) ||
-		id.ProofKey() == nil {
-		t.Errorf("asked for the keys %q, and has the proof key %q", keys, id.ProofKey())
-	}
-	if info, _ := os.Stat(dir); info.Mode().Perm() != 0o700 {
-		t.Errorf("the folder's mode is %v", info.Mode())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, errDies, barred, noMajority, nil)
+		dir, token := filepath.Join(t.TempDir(), "id"), s.token(s.controller("near").Address)
+		if _, err := Enrol(t.Context(), dir, token, &api.Node{Name: "web1"}); err == nil {
+			t.Fatal("the first run should have failed")
+		}
+		if _, err := identity.Load(dir); !errors.Is(err, identity.ErrNotEnrolled) {
+			t.Fatal(err)
+		}
+		if _, err := Enrol(t.Context(), dir, token, &api.Node{Name: "web1"}); err != nil {
+			t.Fatal(err)
+		}
+		id, err := identity.Load(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if keys, _ := s.record(); !slices.Equal(slices.Compact(keys), []string{string(id.Node().PublicKey)}) ||
+			id.ProofKey() == nil {
+			t.Errorf("asked for the keys %q, and has the proof key %q", keys, id.ProofKey())
+		}
+		if info, _ := os.Stat(dir); info.Mode().Perm() != 0o700 {
+			t.Errorf("the folder's mode is %v", info.Mode())
+		}
+	})
 }
 
 func TestTokenIsToldOnlyToItsFleetsControllers(t *testing.T) {
-	t.Parallel()
-	ours, theirs := newStage(t, nil), newStage(t, nil)
-	relay, _ := ours.serve(api.Role_ROLE_RELAY, "near")
-	_, err := Enrol(t.Context(), "", ours.token(relay.Address, theirs.controller("near").Address), &api.Node{Name: "web1"})
-	if err == nil || !strings.Contains(err.Error(), "create a new token") {
-		t.Error(err)
-	}
-	for _, s := range []*stage{ours, theirs} {
-		if _, asked := s.record(); len(asked) > 0 {
-			t.Errorf("told %q", asked)
+	synctest.Test(t, func(t *testing.T) {
+		ours, theirs := newStage(t, nil), newStage(t, nil)
+		relay, _ := ours.serve(api.Role_ROLE_RELAY, "near")
+		_, err := Enrol(t.Context(), "", ours.token(relay.Address, theirs.controller("near").Address), &api.Node{Name: "web1"})
+		if err == nil || !strings.Contains(err.Error(), "create a new token") {
+			t.Error(err)
 		}
-	}
+		for _, s := range []*stage{ours, theirs} {
+			if _, asked := s.record(); len(asked) > 0 {
+				t.Errorf("told %q", asked)
+			}
+		}
+	})
 }
 
 func TestCertificatesRenewThemselvesWithTheSameKey(t *testing.T) {
-	for _, role := range []api.Role{api.Role_ROLE_HOST, api.Role_ROLE_CONTROLLER} {
-		s, dir := newStage(t), t.TempDir()
-		if role != api.Role_ROLE_CONTROLLER {
-			s.controller("near")
+	synctest.Test(t, func(t *testing.T) {
+		for _, role := range []api.Role{api.Role_ROLE_HOST, api.Role_ROLE_CONTROLLER} {
+			s, dir := newStage(t), t.TempDir()
+			if role != api.Role_ROLE_CONTROLLER {
+				s.controller("near")
+			}
+			id := s.Identity(&api.Node{Name: "old", Role: role})
+			der, _ := s.IssueAt(id.Node(), time.Now().Add(-identity.CertificateLife/2))
+			if err := errors.Join(id.SaveTo(dir), id.AdoptCredentials(&api.Credentials{Certificate: der})); err != nil ||
+				!RenewalDue(id) {
+				t.Fatal("the certificate should be due", err)
+			}
+			go KeepRenewed(t.Context(), id)
+			for RenewalDue(id) {
+				time.Sleep(time.Millisecond)
+			}
+			if again, err := identity.Load(dir); err != nil || RenewalDue(again) {
+				t.Errorf("the renewal of a %v did not survive a restart: %v", role, err)
+			}
 		}
-		id := s.Identity(&api.Node{Name: "old", Role: role})
-		der, _ := s.IssueAt(id.Node(), time.Now().Add(-identity.CertificateLife/2))
-		if err := errors.Join(id.SaveTo(dir), id.AdoptCredentials(&api.Credentials{Certificate: der})); err != nil ||
-			!RenewalDue(id) {
-			t.Fatal("the certificate should be due", err)
-		}
-		go KeepRenewed(t.Context(), id)
-		for RenewalDue(id) {
-			time.Sleep(time.Millisecond)
-		}
-		if again, err := identity.Load(dir); err != nil || RenewalDue(again) {
-			t.Errorf("the renewal of a %v did not survive a restart: %v", role, err)
-		}
-	}
+	})
 }
 
 func TestARunningNodeRenewsWhenThatFallsDue(t *testing.T) {
-	t.Parallel()
-	s := newStage(t)
-	s.controller("near")
-	id := s.Identity(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY})
-	der, _ := s.IssueAt(id.Node(), time.Now().Add(identity.RenewBefore-identity.CertificateLife+2*time.Second))
-	if err := id.AdoptCredentials(&api.Credentials{Certificate: der}); err != nil {
-		t.Fatal(err)
-	}
-	expires := id.Expires()
-	go keepRenewed(t.Context(), id, 20*time.Millisecond)
-	waittest.Poller(time.Millisecond, time.Minute)(t, "a renewal", func() bool { return id.Expires().After(expires) })
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		s.controller("near")
+		id := s.Identity(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY})
+		der, _ := s.IssueAt(id.Node(), time.Now().Add(identity.RenewBefore-identity.CertificateLife+2*time.Second))
+		if err := id.AdoptCredentials(&api.Credentials{Certificate: der}); err != nil {
+			t.Fatal(err)
+		}
+		expires := id.Expires()
+		go keepRenewed(t.Context(), id, 20*time.Millisecond)
+		waittest.Poller(time.Millisecond, time.Minute)(t, "a renewal", func() bool { return id.Expires().After(expires) })
+	})
 }
 
 func (s *stage) GetRoster(context.Context, *api.GetRosterRequest) (*api.Signed, error) {
@@ -445,56 +468,57 @@ func (s *stage) GetRoster(context.Context, *api.GetRosterRequest) (*api.Signed, 
 }
 
 func TestAHostHearsOfARevocationThatItsRelayKeepsFromIt(t *testing.T) {
-	s := newStage(t)
-	s.controller("near")
-	id := s.Identity(&api.Node{Name: "host", Role: api.Role_ROLE_HOST})
-	revoked := id.MemberListChanged()
-	go keepRenewed(t.Context(), id, time.Millisecond)
-	select {
-	case <-revoked:
-	case <-time.After(time.Minute):
-		t.Fatal("the host never asked the controllers")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		s.controller("near")
+		id := s.Identity(&api.Node{Name: "host", Role: api.Role_ROLE_HOST})
+		revoked := id.MemberListChanged()
+		go keepRenewed(t.Context(), id, time.Millisecond)
+		select {
+		case <-revoked:
+		case <-time.After(time.Minute):
+			t.Fatal("the host never asked the controllers")
+		}
+	})
 }
 
 // Only the leader knows of the removal. The other controller goes on forwarding calls to it, with a key that it now refuses.
 func TestACallGoesPastAControllerThatHasJustBeenRemoved(t *testing.T) {
-	s := newStage(t, nil)
-	listen := func(region string, handler http.Handler) (*identity.Identity, *api.Node) {
-		id := s.Identity(&api.Node{Name: region, Role: api.Role_ROLE_CONTROLLER, Region: region})
-		server, err := wire.Listen("127.0.0.1:0", id)
-		if err != nil {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, nil)
+		listen := func(region string, handler http.Handler) (*identity.Identity, *api.Node) {
+			id := s.Identity(&api.Node{Name: region, Role: api.Role_ROLE_CONTROLLER, Region: region})
+			server := wiretest.Serve(id)
+			t.Cleanup(func() { server.Close() })
+			server.HTTP(handler)
+			return id, s.add(identitytest.At(id, server.Addr().String()))
+		}
+		_, control := apiconnect.NewControlHandler(s)
+		leader, leaderNode := listen("far", control)
+		forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: leaderNode.Address})
+		removed, removedNode := listen("near", forwarder)
+		forwarder.Transport = wire.HTTPClient(removed, api.Role_ROLE_CONTROLLER).Transport
+
+		operator, former := s.operator(), s.operator()
+		if err := leader.AdoptMemberList(s.Sign(&api.MemberList{
+			Version: leader.MemberList().Version + 1, RevokedKeys: [][]byte{removedNode.PublicKey, former.Node().PublicKey},
+		})); err != nil {
 			t.Fatal(err)
 		}
-		t.Cleanup(func() { server.Close() })
-		server.HTTP(handler)
-		return id, s.add(identitytest.At(id, server.Addr().String()))
-	}
-	_, control := apiconnect.NewControlHandler(s)
-	leader, leaderNode := listen("far", control)
-	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: leaderNode.Address})
-	removed, removedNode := listen("near", forwarder)
-	forwarder.Transport = wire.HTTPClient(removed, api.Role_ROLE_CONTROLLER).Transport
-
-	operator, former := s.operator(), s.operator()
-	if err := leader.AdoptMemberList(s.Sign(&api.MemberList{
-		Version: leader.MemberList().Version + 1, RevokedKeys: [][]byte{removedNode.PublicKey, former.Node().PublicKey},
-	})); err != nil {
-		t.Fatal(err)
-	}
-	var asked []string
-	c := New(operator)
-	c.Observe = func(to *api.Node, _ string, _ proto.Message) func(proto.Message, error) {
-		asked = append(asked, to.Name)
-		return func(proto.Message, error) {}
-	}
-	if _, err := c.Freeze(t.Context(), &api.ServiceOrder{}); err != nil || !slices.Equal(asked, []string{"near", "far"}) {
-		t.Errorf("the client asked %v, and the error is %v", asked, err)
-	}
-	if _, err := Pinned(former, leaderNode).Freeze(t.Context(), &api.ServiceOrder{}); connect.CodeOf(err) != connect.CodeUnauthenticated {
-		t.Errorf("an operator whose own key is revoked got %v", err)
-	}
-	if heard, _ := s.record(); len(heard) != 1 {
-		t.Errorf("the leader heard %d orders", len(heard))
-	}
+		var asked []string
+		c := New(operator)
+		c.Observe = func(to *api.Node, _ string, _ proto.Message) func(proto.Message, error) {
+			asked = append(asked, to.Name)
+			return func(proto.Message, error) {}
+		}
+		if _, err := c.Freeze(t.Context(), &api.ServiceOrder{}); err != nil || !slices.Equal(asked, []string{"near", "far"}) {
+			t.Errorf("the client asked %v, and the error is %v", asked, err)
+		}
+		if _, err := Pinned(former, leaderNode).Freeze(t.Context(), &api.ServiceOrder{}); connect.CodeOf(err) != connect.CodeUnauthenticated {
+			t.Errorf("an operator whose own key is revoked got %v", err)
+		}
+		if heard, _ := s.record(); len(heard) != 1 {
+			t.Errorf("the leader heard %d orders", len(heard))
+		}
+	})
 }
