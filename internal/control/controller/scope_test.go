@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
@@ -14,7 +15,8 @@ import (
 
 func TestALimitedRoleCannotSearchAnotherServicesBuilds(t *testing.T) {
 	t.Parallel()
-	ctx, admin := t.Context(), client.New(load(t, devtest.Start(t).Admin()))
+	f := devtest.Start(t)
+	ctx, admin := t.Context(), client.New(load(t, f.Admin()))
 	private, shared := strings.Repeat("a", 64), strings.Repeat("b", 64)
 	for service, builds := range map[string][]string{"search": {shared}, "shop": {private, shared}} {
 		spec := &api.Service{Name: service, Run: &api.Run{Command: []string{"./run"}}}
@@ -37,8 +39,11 @@ func TestALimitedRoleCannotSearchAnotherServicesBuilds(t *testing.T) {
 	}
 
 	searcher := client.New(id)
-	rollout, err := admin.StartRollout(ctx, &api.StartRolloutRequest{Service: "shop", Build: private})
-	if err != nil {
+	if _, err := admin.StartRollout(ctx, &api.StartRolloutRequest{Service: "shop", Build: private}); err == nil || !strings.Contains(err.Error(), "no store") {
+		t.Errorf("the order for a build that has only been registered gave %v", err)
+	}
+	rollout := new(api.Rollout)
+	if err := protojson.Unmarshal([]byte(f.Do(t, "ship", "scope_test.go", "--service", "shop", "--detach", "--json")), rollout); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := searcher.GetRollout(ctx, &api.GetRolloutRequest{Rollout: rollout.Id[:4]}); connect.CodeOf(err) != connect.CodeNotFound {
