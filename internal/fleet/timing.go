@@ -80,6 +80,9 @@ const (
 	CutOffAfter = 6 * time.Second
 	// CutOffAtLatest bounds the further wait while the search goes on, or while the leader is about to change the goal.
 	CutOffAtLatest = 18 * time.Second
+	// CutOffInContactAtLatest takes its place while the search is in contact with a controller. On the slowest link it leaves time for
+	// three steps with that controller, and four with a relay that it names.
+	CutOffInContactAtLatest = 30 * time.Second
 )
 
 // The agent's watch on a supervisor. Each is a length of silence from the supervisor.

@@ -31,6 +31,8 @@ type Environment interface {
 	Dial(relay *api.Node, events ConnEvents) Conn
 	// RefreshMemberList asks the controllers for the member list, and gives it to the Identity.
 	RefreshMemberList()
+	// AskControllers does the same, and reports on each call to events.
+	AskControllers(controllers []*api.Node, events CallEvents)
 	// Save calls done once the memory would survive a power cut.
 	Save(service string, memory *api.HostMemory, done func(error))
 	// Note leaves a memory for the next agent while a Save hangs. It need not survive a reboot.

@@ -11,6 +11,8 @@ import (
 type search struct {
 	reconcile.Search
 	spares []*spareConn
+	// wasDone is what the services were last told.
+	wasDone bool
 }
 
 // A spareConn is a connection that the host holds beside its link, in the hope of a permit.
@@ -25,7 +27,8 @@ type spareConn struct {
 func (a *Agent) stepSearch(now time.Duration) (wake time.Duration) {
 	s := &a.search
 	host := reconcile.Situation{Region: a.Identity.Node().Region, Relays: a.link.Preferred,
-		ListVersion: a.Identity.MemberList().GetVersion(), HasLeader: a.link.HasLeader()}
+		ListVersion: a.Identity.MemberList().GetVersion(), HasLeader: a.link.HasLeader(),
+		Controllers: func() []*api.Node { return a.Identity.Servers(api.Role_ROLE_CONTROLLER) }}
 	if c := a.link.current; c != nil {
 		host.Linked = c.relay.Name
 	}
@@ -33,7 +36,6 @@ func (a *Agent) stepSearch(now time.Duration) (wake time.Duration) {
 		host.Need = max(host.Need, service.need)
 	}
 
-	wasDone := s.Done()
 	effects := s.Step(now, host)
 	if effects.HangUp {
 		for _, c := range s.spares {
@@ -41,8 +43,8 @@ func (a *Agent) stepSearch(now time.Duration) (wake time.Duration) {
 		}
 		s.spares = nil
 	}
-	if effects.RefreshMemberList {
-		a.Env.RefreshMemberList()
+	if len(effects.Ask) > 0 {
+		a.Env.AskControllers(effects.Ask, controllerCalls{a})
 	}
 	for _, relay := range effects.Dial {
 		if len(s.spares) == 0 {
@@ -52,14 +54,36 @@ func (a *Agent) stepSearch(now time.Duration) (wake time.Duration) {
 		c.Conn = a.Env.Dial(relay, c)
 		s.spares = append(s.spares, c)
 	}
-	if s.Done() == wasDone {
+	if s.Done() == s.wasDone {
 		return effects.Wake
 	}
+	s.wasDone = s.Done()
 	// A service may have been waiting for the end of the search, before it does without a permit.
 	for _, service := range a.services {
 		service.touch()
 	}
 	return now
+}
+
+// CallEvents hears how the calls to controllers go. Each event names its controller.
+type CallEvents interface {
+	// Accepted says that its machine has taken the connection, and Established that the handshake is over.
+	Accepted(controller string)
+	Established(controller string)
+	// Ended says that the call has failed, or that the Identity has been given the member list.
+	Ended(controller string, gotMemberList bool)
+}
+
+type controllerCalls struct{ *Agent }
+
+func (c controllerCalls) Accepted(controller string) { c.search.CallAccepted(c.Env.Now(), controller) }
+
+func (c controllerCalls) Established(controller string) {
+	c.search.CallEstablished(c.Env.Now(), controller)
+}
+
+func (c controllerCalls) Ended(controller string, gotMemberList bool) {
+	c.search.CallEnded(controller, gotMemberList)
 }
 
 func (c *spareConn) Accepted() { c.agent.search.Progressed(c.agent.Env.Now(), c.relay) }

@@ -110,6 +110,7 @@ func (a *Agent) stepServices(now time.Duration) (wake time.Duration) {
 func (a *Agent) stepService(s *service) {
 	s.machine.SetFanIn(a.link.FanIn())
 	s.machine.Searched(a.search.Done())
+	s.machine.SetInContact(a.search.InContact())
 	now := a.Env.Now()
 	actions, wake := s.machine.Step(now)
 	for _, action := range actions {

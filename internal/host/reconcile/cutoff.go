@@ -11,9 +11,13 @@ import (
 // A host that has nothing healthy and gets no permit goes through three stages. After fleet.SearchAfter it asks other
 // relays too (see Search). After fleet.CutOffAfter it starts its stand-in, if that has a permit. If nothing has, and the
 // search is over or fleet.CutOffAtLatest has passed, the host is cut off and starts its last good build without one.
+// A host whose search has reached a controller is not cut off, and goes on waiting until fleet.CutOffInContactAtLatest.
 
 // Searched says whether the host's Search is done.
 func (p *permits) Searched(done bool) { p.searched = done }
+
+// SetInContact says whether the host's Search is in contact with a controller.
+func (p *permits) SetInContact(inContact bool) { p.inContact = inContact }
 
 // askedInVain is how long the host has been asking without getting a permit, or being told that the goal is about to
 // change.
@@ -38,6 +42,9 @@ func (p *permits) waitedTooLong() bool {
 // cutOff reports whether the host can get no permit for anything, from anywhere. A permit for the stand-in shows that it could, even if
 // the goal changed before that was used.
 func (p *permits) cutOff() bool {
+	if p.inContact && p.waiting && !p.reached(p.downSince+fleet.CutOffInContactAtLatest) {
+		return false
+	}
 	searchedInVain := p.searched && p.askedInVain() >= fleet.CutOffAfter && p.askedAt >= p.standInUntil
 	return p.waitedTooLong() && (searchedInVain || p.downTooLong() && p.reached(p.standInUntil-fleet.CutOffAfter+fleet.CutOffAtLatest))
 }

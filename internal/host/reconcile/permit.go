@@ -69,8 +69,8 @@ type permits struct {
 	// revoked are the releases that the leader has said it is about to take away, and revokedUntil is how long the host goes by that.
 	revoked      []string
 	revokedUntil time.Duration
-	// searched is whether other regions have been tried.
-	searched bool
+	// searched is whether other regions have been tried, and inContact whether a controller may still lead the host to a relay.
+	searched, inContact bool
 
 	fanIn        uint32        // how many hosts share the relay
 	roundTrip    time.Duration // how long the latest answer took

@@ -15,8 +15,8 @@ const (
 	// Once this many of a region's relays have responded, the rest are skipped: they are unlikely to have a newer goal.
 	enoughPerRegion = 2
 	// The relays that the host knows may all have been replaced. If none has brought a permit after askControllersAfter, it asks the
-	// controllers for the present ones. Their answer has the rest of fleet.CutOffAfter to arrive.
-	askControllersAfter = 500 * time.Millisecond
+	// controllers for the present ones. One that has finished the handshake has controllerAnswerTimeout to answer.
+	askControllersAfter, controllerAnswerTimeout = 500 * time.Millisecond, 10 * time.Second
 	// searchLife is how long the connections are kept. A host that still needs them then begins again.
 	searchLife = 30 * time.Second
 )
@@ -50,6 +50,10 @@ type Search struct {
 	known            map[string]bool
 	listVersion      uint64
 	askedControllers bool
+	// calls has, for each controller that is being asked, when the search stops waiting for its next step.
+	calls map[string]time.Duration
+	// reachedController says that one of them has finished the handshake.
+	reachedController bool
 }
 
 // A visit is the attempt to reach one relay.
@@ -67,6 +71,8 @@ type Situation struct {
 	Region, Linked string
 	// Relays returns every relay, in the host's order of preference.
 	Relays func() []*api.Node
+	// Controllers returns every controller.
+	Controllers func() []*api.Node
 	// ListVersion is that of the member list which has those relays.
 	ListVersion uint64
 	// HasLeader says that the linked relay hears a leader, and so passes on the newest member list.
@@ -79,8 +85,8 @@ type SearchEffects struct {
 	HangUp bool
 	// Dial opens a spare connection to each. Report on it with Progressed, Spoke and Finished.
 	Dial []*api.Node
-	// RefreshMemberList asks the controllers whether there are other relays.
-	RefreshMemberList bool
+	// Ask asks each of these controllers whether there are other relays. Report on it with CallAccepted, CallEstablished and CallEnded.
+	Ask []*api.Node
 	// Wake is when to step again if nothing happens first. Zero means never.
 	Wake time.Duration
 }
@@ -91,7 +97,7 @@ func (s *Search) Step(now time.Duration, host Situation) (out SearchEffects) {
 		*s, out.HangUp = Search{}, true
 	}
 	if !s.running && host.Need == NeedsMoreRelays {
-		*s = Search{running: true, began: now, known: map[string]bool{}}
+		*s = Search{running: true, began: now, known: map[string]bool{}, calls: map[string]time.Duration{}}
 		s.addRelays(host)
 	}
 	if !s.running {
@@ -105,7 +111,10 @@ func (s *Search) Step(now time.Duration, host Situation) (out SearchEffects) {
 	if askAt := s.began + askControllersAfter; now < askAt {
 		out.Wake = askAt
 	} else if host.Need == NeedsMoreRelays && !host.HasLeader && !s.askedControllers {
-		s.askedControllers, out.RefreshMemberList = true, true
+		s.askedControllers, s.done, out.Ask = true, false, host.Controllers()
+		for _, controller := range out.Ask {
+			s.calls[controller.Name] = now + fleet.RelayStepTimeout
+		}
 	}
 	for host.Need == NeedsMoreRelays && len(s.untried) > 0 {
 		if now < s.nextAt {
@@ -127,6 +136,11 @@ func (s *Search) Step(now time.Duration, host Situation) (out SearchEffects) {
 			awaited, out.Wake = true, min(out.Wake, v.waitUntil)
 		}
 	}
+	for _, waitUntil := range s.calls {
+		if now < waitUntil {
+			awaited, out.Wake = true, min(out.Wake, waitUntil)
+		}
+	}
 	s.done = s.done || len(s.untried) == 0 && !awaited
 	return out
 }
@@ -146,8 +160,32 @@ func (s *Search) addRelays(host Situation) {
 	s.done = s.done && len(added) == 0
 }
 
-// Done reports whether, as of the last step, every relay has had its chance.
+// Done reports whether, as of the last step, every relay and controller has had its chance.
 func (s *Search) Done() bool { return s.done }
+
+// InContact reports whether the search has reached a controller, and still waits for its answer or for a relay.
+func (s *Search) InContact() bool { return s.reachedController && !s.done }
+
+// CallAccepted says that a controller's machine has taken the connection.
+func (s *Search) CallAccepted(now time.Duration, controller string) {
+	if waitUntil, asked := s.calls[controller]; asked {
+		s.calls[controller] = max(waitUntil, now+fleet.RelayStepTimeout)
+	}
+}
+
+// CallEstablished says that a controller has finished the handshake, however late.
+func (s *Search) CallEstablished(now time.Duration, controller string) {
+	if _, asked := s.calls[controller]; asked {
+		s.calls[controller], s.reachedController, s.done = now+controllerAnswerTimeout, true, false
+	}
+}
+
+// CallEnded says that a controller has answered, or that the call has failed. One member list is enough.
+func (s *Search) CallEnded(controller string, gotMemberList bool) {
+	if delete(s.calls, controller); gotMemberList {
+		clear(s.calls)
+	}
+}
 
 // Progressed says that a relay has taken the connection, or has finished the handshake.
 func (s *Search) Progressed(now time.Duration, relay string) {

@@ -12,7 +12,7 @@ import (
 
 // needy is a host of region a, linked to relay a1. Each relay's name begins with its region.
 func needy(relays ...string) Situation {
-	return Situation{Need: NeedsMoreRelays, Region: "a", Linked: "a1", Relays: func() (nodes []*api.Node) {
+	return Situation{Need: NeedsMoreRelays, Region: "a", Linked: "a1", Controllers: func() []*api.Node { return nil }, Relays: func() (nodes []*api.Node) {
 		for _, name := range relays {
 			nodes = append(nodes, &api.Node{Name: name, Region: name[:1]})
 		}

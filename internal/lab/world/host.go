@@ -123,6 +123,13 @@ func (a *agent) Now() time.Duration { return a.boot() }
 // RefreshMemberList has nothing to do, since every simulated host knows every relay.
 func (a *agent) RefreshMemberList() {}
 
+// AskControllers ends each call at once, for the same reason.
+func (a *agent) AskControllers(controllers []*api.Node, events hostdriver.CallEvents) {
+	for _, controller := range controllers {
+		a.later(0, func() { events.Ended(controller.Name, false) })
+	}
+}
+
 func (a *agent) Save(service string, memory *api.HostMemory, done func(error)) {
 	a.later(a.delay(SaveMemory), func() {
 		a.disk.Save(service, memory)

@@ -62,6 +62,8 @@ type Client struct {
 	// Patience is for how long a failing call starts new rounds of attempts. If it is zero, each controller is asked
 	// once. Set it before the first call.
 	Patience time.Duration
+	// ConnectPatience, if set, is the least time that an attempt gets to connect. Set it before the first call.
+	ConnectPatience time.Duration
 	// Observe, if set, is told of each attempt as it begins, and returns a function that hears how it ended. The error is
 	// for that attempt alone. Set it before the first call.
 	Observe func(to *api.Node, procedure string, request proto.Message) func(response proto.Message, err error)
@@ -210,11 +212,12 @@ func (c *Client) knowsOnlyFounders() bool {
 
 func (c *Client) observedAttempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyRequest, to *api.Node,
 	round int) (connect.AnyResponse, *failure) {
+	connectWithin := max(c.ConnectPatience, connectTimeout*time.Duration(round+1))
 	if c.Observe == nil {
-		return attempt(ctx, send, request, to, round)
+		return attempt(ctx, send, request, to, connectWithin)
 	}
 	ended := c.Observe(to, request.Spec().Procedure, request.Any().(proto.Message))
-	response, f := attempt(ctx, send, request, to, round)
+	response, f := attempt(ctx, send, request, to, connectWithin)
 	if f != nil {
 		ended(nil, f.callError(!f.refused))
 	} else {
@@ -224,7 +227,7 @@ func (c *Client) observedAttempt(ctx context.Context, send connect.UnaryFunc, re
 }
 
 func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyRequest, to *api.Node,
-	round int) (connect.AnyResponse, *failure) {
+	connectWithin time.Duration) (connect.AnyResponse, *failure) {
 	limit := answerTimeout
 	if r, ok := request.Any().(*api.GetRolloutRequest); ok {
 		limit += fleet.Millis(r.WaitMs)
@@ -236,7 +239,7 @@ func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyReq
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx,
 		&httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
-	giveUp := time.AfterFunc(connectTimeout*time.Duration(round+1), func() {
+	giveUp := time.AfterFunc(connectWithin, func() {
 		if !connected.Load() {
 			cancel()
 		}
