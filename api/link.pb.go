@@ -843,9 +843,10 @@ type Grant struct {
 	// Deprecated: Marked as deprecated in link.proto.
 	LastHealthy []string `protobuf:"bytes,5,rep,name=last_healthy,json=lastHealthy,proto3" json:"last_healthy,omitempty"`
 	// Deprecated: Marked as deprecated in link.proto.
-	OutOfTurn       []*HostOfService   `protobuf:"bytes,6,rep,name=out_of_turn,json=outOfTurn,proto3" json:"out_of_turn,omitempty"`
+	OutOfTurn []*HostOfService `protobuf:"bytes,6,rep,name=out_of_turn,json=outOfTurn,proto3" json:"out_of_turn,omitempty"`
+	// Deprecated: Marked as deprecated in link.proto.
 	StartsElsewhere []*StartsElsewhere `protobuf:"bytes,640,rep,name=starts_elsewhere,json=startsElsewhere,proto3" json:"starts_elsewhere,omitempty"`
-	// The hosts that are being challenged to start a release afresh. A challenge is not signed, so a host starts nothing on that alone.
+	// Deprecated: Marked as deprecated in link.proto.
 	Witnesses     []*Witnesses `protobuf:"bytes,641,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -925,6 +926,7 @@ func (x *Grant) GetOutOfTurn() []*HostOfService {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in link.proto.
 func (x *Grant) GetStartsElsewhere() []*StartsElsewhere {
 	if x != nil {
 		return x.StartsElsewhere
@@ -932,6 +934,7 @@ func (x *Grant) GetStartsElsewhere() []*StartsElsewhere {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in link.proto.
 func (x *Grant) GetWitnesses() []*Witnesses {
 	if x != nil {
 		return x.Witnesses
@@ -939,6 +942,7 @@ func (x *Grant) GetWitnesses() []*Witnesses {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in link.proto.
 type Witnesses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -991,7 +995,7 @@ func (x *Witnesses) GetHosts() []uint32 {
 	return nil
 }
 
-// A host without the rolled-back release has just proved that it can start the stable one.
+// Deprecated: Marked as deprecated in link.proto.
 type StartsElsewhere struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -1190,7 +1194,7 @@ type Challenge struct {
 	Dated bool `protobuf:"varint,105,opt,name=dated,proto3" json:"dated,omitempty"`
 	// With failed_in and healthy_for_ms: the limit is for the release's first failure, and not its last. An older host gives no valid proof.
 	FirstFailure bool `protobuf:"varint,106,opt,name=first_failure,json=firstFailure,proto3" json:"first_failure,omitempty"`
-	// If set, hosts are to start a spare program of the release beside their own, and to attest that it has got ready.
+	// Deprecated: Marked as deprecated in link.proto.
 	StartAfresh   bool `protobuf:"varint,640,opt,name=start_afresh,json=startAfresh,proto3" json:"start_afresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1303,6 +1307,7 @@ func (x *Challenge) GetFirstFailure() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in link.proto.
 func (x *Challenge) GetStartAfresh() bool {
 	if x != nil {
 		return x.StartAfresh
@@ -2569,30 +2574,30 @@ const file_link_proto_rawDesc = "" +
 	"\x05group\x18\x05 \x01(\tR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bextended\x18\x04 \x01(\bR\bextended\x12\x13\n" +
-	"\x04long\x18\x80\x05 \x01(\bR\x04long\"\x8c\x03\n" +
+	"\x04long\x18\x80\x05 \x01(\bR\x04long\"\x94\x03\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x122\n" +
 	"\aallowed\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\aallowed\x12\x1a\n" +
 	"\bchanging\x18\x03 \x03(\tR\bchanging\x124\n" +
 	"\brevoking\x18\x04 \x03(\v2\x18.fleetwave.v1.ActivationR\brevoking\x12%\n" +
 	"\flast_healthy\x18\x05 \x03(\tB\x02\x18\x01R\vlastHealthy\x12?\n" +
-	"\vout_of_turn\x18\x06 \x03(\v2\x1b.fleetwave.v1.HostOfServiceB\x02\x18\x01R\toutOfTurn\x12I\n" +
-	"\x10starts_elsewhere\x18\x80\x05 \x03(\v2\x1d.fleetwave.v1.StartsElsewhereR\x0fstartsElsewhere\x126\n" +
-	"\twitnesses\x18\x81\x05 \x03(\v2\x17.fleetwave.v1.WitnessesR\twitnesses\";\n" +
+	"\vout_of_turn\x18\x06 \x03(\v2\x1b.fleetwave.v1.HostOfServiceB\x02\x18\x01R\toutOfTurn\x12M\n" +
+	"\x10starts_elsewhere\x18\x80\x05 \x03(\v2\x1d.fleetwave.v1.StartsElsewhereB\x02\x18\x01R\x0fstartsElsewhere\x12:\n" +
+	"\twitnesses\x18\x81\x05 \x03(\v2\x17.fleetwave.v1.WitnessesB\x02\x18\x01R\twitnesses\"?\n" +
 	"\tWitnesses\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
-	"\x05hosts\x18\x02 \x03(\rR\x05hosts\"[\n" +
+	"\x05hosts\x18\x02 \x03(\rR\x05hosts:\x02\x18\x01\"_\n" +
 	"\x0fStartsElsewhere\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
-	"\x05hosts\x18\x03 \x01(\fR\x05hosts\"A\n" +
+	"\x05hosts\x18\x03 \x01(\fR\x05hosts:\x02\x18\x01\"A\n" +
 	"\rHostOfService\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\rR\x04host:\x02\x18\x01\"^\n" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"\xf7\x02\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\xfb\x02\n" +
 	"\tChallenge\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -2605,8 +2610,8 @@ const file_link_proto_rawDesc = "" +
 	"by_traffic\x18F \x01(\bR\tbyTraffic\x12%\n" +
 	"\x0eignore_latency\x18h \x01(\bR\rignoreLatency\x12\x14\n" +
 	"\x05dated\x18i \x01(\bR\x05dated\x12#\n" +
-	"\rfirst_failure\x18j \x01(\bR\ffirstFailure\x12\"\n" +
-	"\fstart_afresh\x18\x80\x05 \x01(\bR\vstartAfresh\"/\n" +
+	"\rfirst_failure\x18j \x01(\bR\ffirstFailure\x12&\n" +
+	"\fstart_afresh\x18\x80\x05 \x01(\bB\x02\x18\x01R\vstartAfresh\"/\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"\x84\x02\n" +

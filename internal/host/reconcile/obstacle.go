@@ -13,8 +13,8 @@ import (
 // It must then be stopped first, as under stop-first. But the successor may equally have failed because of an outage, or because the
 // program has migrated its database. A stop is then in vain, and cannot be undone.
 //
-// So a healthy program is stopped only if it has been rolled back, and either an operator has ordered that, or a host without it has just
-// started the successor (see startproof.go). An unhealthy one is stopped once a start beside it has failed.
+// So a healthy program is stopped only if it has been rolled back, and the service's file or an operator says so. An unhealthy one is
+// stopped once a start beside it has failed.
 
 // An unhealthy program of a good release stays for sickPatience. If its successor ran and only failed its checks, as it does in
 // an outage, it stays for outagePatience.
@@ -90,16 +90,14 @@ func (o *obstacles) noteFailureBeside(p *api.Program) (triedInVain bool) {
 }
 
 // reasonToMakeWay says why the serving program is to be stopped before the next release is started. It is empty if that is to stay.
-func (o *obstacles) reasonToMakeWay(old *api.Program, next *api.Release, grant *api.Grant) string {
+func (o *obstacles) reasonToMakeWay(old *api.Program, next *api.Release) string {
 	switch {
 	case o.exclusive(old.Release, next):
 		return "the two must not run at once"
 	case o.isOrderedOut(old, next):
-		return "an operator has ordered that it be stopped first"
+		return "the file or an operator says to stop it first"
 	case sick(old) && o.sickProgramIsInTheWay(old):
 		return "a start beside it has failed"
-	case o.keepsRolledBack() && o.startsElsewhere(old, next, grant):
-		return "that fails beside it, but has just started on a host without it"
 	}
 	return ""
 }
@@ -126,17 +124,6 @@ func (o *obstacles) keepsRolledBack() bool {
 	c := o.obstacle
 	goodReleaseFailed := c.successor != api.Program_FAULT_UNSPECIFIED && !c.byCandidate
 	return o.served() && o.serving().Id == c.program && c.rolledBack && goodReleaseFailed
-}
-
-// startsElsewhere reports whether the permit shows that a stop will help. Another host cannot show that for a program with data on this one.
-func (o *obstacles) startsElsewhere(old *api.Program, next *api.Release, grant *api.Grant) bool {
-	return !fleet.KeepsData(old.Release.Run) && slices.ContainsFunc(grant.GetStartsElsewhere(), func(s *api.StartsElsewhere) bool {
-		if s.Service != o.goal.Service || s.Release != next.Id {
-			return false
-		}
-		hosts, err := fleet.DecodeHosts(s.Hosts)
-		return err == nil && hosts.Contains(o.Host.GetNumber())
-	})
 }
 
 // wasInTheWay reports whether the program has been stopped for its successor, or is one beside which that has failed to start.

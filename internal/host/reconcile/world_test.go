@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -134,12 +133,6 @@ func (w *world) do(words []string) {
 		w.set[verb] = args[0]
 	case "withdrawing": // RELEASE, which controllers that are revoking name too
 		w.set[verb] = args[0]
-	case "elsewhere": // RELEASE that another host has just started | nothing; [for-another], if this host is not yet to act on that
-		w.set[verb], w.set["named"] = args[0], args[1]
-	case "challenge-start": // RELEASE NONCE [forged]
-		w.set["challenge"] = cmp.Or(args[2], "real")
-		w.m.Challenge(&api.Challenge{Release: args[0], Nonce: []byte(args[1]), StartAfresh: true})
-		return
 	case "home": // empty | used. From the next restart on, the agent keeps folders, and what it finds is as version 0.4.0 left it.
 		w.set[verb], w.supervisor.WaitsForData = args[0], true
 	case "drains": // slowly | quickly. A program that drains slowly is listed until it exits.
@@ -411,16 +404,6 @@ func (w *world) grant(ask *api.Ask, how string) {
 	}
 	if how == "revoking" && w.set["withdrawing"] != "" {
 		grant.Revoking = append(grant.Revoking, &api.Activation{Service: ask.Activation.Service, Release: w.set["withdrawing"]})
-	}
-	if w.set["challenge"] == "real" {
-		grant.Witnesses = []*api.Witnesses{{Service: ask.Activation.Service, Hosts: []uint32{w.m.Host.Number}}}
-	}
-	if release := w.set["elsewhere"]; release != "" {
-		named := roaring.BitmapOf(w.m.Host.Number)
-		if w.set["named"] == "for-another" {
-			named = roaring.BitmapOf(w.m.Host.Number + 1)
-		}
-		grant.StartsElsewhere = []*api.StartsElsewhere{{Service: ask.Activation.Service, Release: release, Hosts: fleet.EncodeHosts(named)}}
 	}
 	if how == "holding" || how == "revoking" {
 		grant.Changing = []string{ask.Activation.Service}
