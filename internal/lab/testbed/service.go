@@ -296,6 +296,15 @@ func (s *Service) ComeToRest(ctx context.Context, timeout time.Duration) error {
 }
 
 func (s *Service) converge(ctx context.Context, timeout time.Duration, mayBeObsolete bool) error {
+	err := s.awaitGoal(ctx, timeout, mayBeObsolete)
+	if err != nil && s.onlyFallbacksRemain(ctx) {
+		s.bed.Log.Info("waiting for hosts that have fallen back to try their goal again", "service", s.Name)
+		return s.awaitGoal(ctx, longestFallback, mayBeObsolete)
+	}
+	return err
+}
+
+func (s *Service) awaitGoal(ctx context.Context, timeout time.Duration, mayBeObsolete bool) error {
 	return Retry(ctx, timeout, "every host of "+s.Name+" to be on its goal", func() error {
 		answer, err := s.bed.API.GetService(ctx, &api.GetServiceRequest{Service: s.Name})
 		if err != nil {
