@@ -13,7 +13,7 @@ func TestTheHomeOfARunningProgramOutlivesADataFolderOnAnotherDisk(t *testing.T) 
 	id, err := ClaimIDs(UsersDir(k.DataDir), "db")
 	writeOrders(t, HomeIn(UsersDir(k.DataDir), id))
 	do(t, err, k.AdoptAll(), os.RemoveAll(UsersDir(k.DataDir)))
-	if found, err := k.Find("db", &api.Run{}, true); err != nil || !isFile(found.Home+"/orders") {
+	if found, err := k.Find("db", &api.Run{}, api.Run_HOME_DATA, true); err != nil || !isFile(found.Home+"/orders") {
 		t.Error("the orders are gone:", err)
 	}
 }

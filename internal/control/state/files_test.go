@@ -1,0 +1,111 @@
+package state_test
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// fileWith returns the order to apply the service's file with a change.
+func fileWith(l *Log, change func(*api.Run)) *api.Command {
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.StartFirstStated = true
+	change(spec.Run)
+	return &api.Command{By: "admin", Kind: &api.Command_ApplyService{ApplyService: spec}}
+}
+
+func abandoning(cmd *api.Command) *api.Command {
+	cmd.AbandonData = true
+	return cmd
+}
+
+func dataIn(name string) func(*api.Run) { return func(run *api.Run) { run.Data = name } }
+
+func mounts(list string) func(*api.Run) {
+	return func(run *api.Run) { run.Runtime, run.Mounts = api.Run_RUNTIME_CONTAINER, strings.Fields(list) }
+}
+
+func homeIs(home api.Run_Home) func(*api.Run) {
+	return func(run *api.Run) { run.Home, run.Replace = home, api.Run_REPLACE_START_FIRST }
+}
+
+func TestNoFileChangesOrDropsAFolderThatHostsWriteTo(t *testing.T) {
+	l := New(t, 3, nil)
+	l.Must(fileWith(l, dataIn("mistyped")))
+	l.Must(fileWith(l, dataIn("db")))
+	l.Must(fileWith(l, mounts("/srv:rw /etc/ssl")))
+	shipped(l, "v1")
+	for _, name := range []string{"db2", "/srv/db", ""} {
+		rejected(l, fileWith(l, dataIn(name)), "run.data")
+		rejected(l, abandoning(fileWith(l, dataIn(name))), "run.data")
+	}
+	for _, list := range []string{"/srv", "/other:rw", ""} {
+		rejected(l, fileWith(l, mounts(list)), "run.mounts")
+	}
+	l.Must(fileWith(l, mounts("/more:rw /srv:rw")))
+}
+
+func TestAFolderThatWasRolledBackIsLeftOnlyByOrder(t *testing.T) {
+	for _, served := range []bool{false, true} {
+		l := New(t, 3, nil)
+		shipped(l, "v1")
+		l.Must(fileWith(l, dataIn("db")))
+		running := opened(l, "v2")
+		rejected(l, abandoning(fileWith(l, dataIn("db2"))), "abort that first")
+		if served {
+			l.Must(reach(running, 0))
+		}
+		l.Must(fail(running, api.Cause_CAUSE_VERDICT))
+		if served {
+			rejected(l, fileWith(l, dataIn("db2")), "--abandon-data")
+			l.Must(abandoning(fileWith(l, dataIn("db2"))))
+		}
+		l.Must(fileWith(l, dataIn("db3")))
+	}
+}
+
+func TestAServiceThatIsMadeAgainMayHaveAnotherFolder(t *testing.T) {
+	l := New(t, 3, nil)
+	l.Must(fileWith(l, dataIn("db")))
+	shipped(l, "v1")
+	again := fileWith(l, dataIn("db2"))
+	l.Must(&api.Command{Kind: &api.Command_DeleteService{DeleteService: &api.ServiceOrder{}}})
+	l.Must(again)
+}
+
+func TestOnlyAnOrderTakesAHomeOutOfData(t *testing.T) {
+	for name, become := range map[string]func(*Log){
+		"stated": func(l *Log) {
+			changed(l, func(run *api.Run) { run.Home, run.Replace = api.Run_HOME_DATA, api.Run_REPLACE_STOP_FIRST })
+		},
+		"implied": func(l *Log) { changed(l, func(run *api.Run) { run.Replace = api.Run_REPLACE_STOP_FIRST }) },
+		"found":   func(l *Log) { l.Must(&api.Command{Kind: &api.Command_KeepHome{KeepHome: "h2"}}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := New(t, 3, nil)
+			shipped(l, "v1")
+			become(l)
+			rejected(l, fileWith(l, homeIs(api.Run_HOME_SCRATCH)), "--abandon-data")
+			rejected(l, fileWith(l, func(run *api.Run) { run.Home, run.Runtime = 0, api.Run_RUNTIME_CONTAINER }), "--abandon-data")
+			rejected(l, abandoning(fileWith(l, homeIs(api.Run_HOME_DATA))), "nothing to abandon")
+			l.Must(fileWith(l, homeIs(api.Run_HOME_UNSPECIFIED)))
+			if shipped(l, "v2"); l.Svc().Goal.DataHomeThrough != fleet.EveryRelease {
+				t.Fatal("a file without the key has taken it out")
+			}
+
+			l.Must(abandoning(fileWith(l, homeIs(api.Run_HOME_SCRATCH))))
+			former := l.Svc().Stable()
+			shipped(l, "v3")
+			l.Must(&api.Command{Kind: &api.Command_KeepHome{KeepHome: "h3"}}) // That host was offline.
+			l.Must(fileWith(l, mode("later")))
+			if through := l.Svc().Goal.DataHomeThrough; through < former.Sequence || through >= l.Svc().Stable().Sequence {
+				t.Errorf("it is data through %d, and was abandoned after %d", through, former.Sequence)
+			}
+		})
+	}
+}
