@@ -16,8 +16,8 @@ def attempt(f, n):
     def give(at, method, **body):
         f.ask('Describe', at=leader)  # This opens the connection.
         time.sleep(max(0, at - now())), f.ask(method, at=leader, service='app', **body)
-    at = now() + 1
-    for order in [background(give, at, 'Thaw'), background(lambda: give(at + (2 if CONTROL else 0.0005 * 2 ** (n % 6)), 'FreeCommit', commit=f.ids[bad]))]:
+    freeze, at = f.ask('FindTarget', thaw={'service': 'app'}).get('target', {}), now() + 1
+    for order in [background(lambda: give(at, 'Thaw', **freeze)), background(lambda: give(at + (2 if CONTROL else 0.0005 * 2 ** (n % 6)), 'FreeCommit', commit=f.ids[bad]))]:
         order.join()
     f.reaches(bad, 'live')
     first = min((e for e in f.events('start') if bad in e['v'].split() and e['host'] in f.counted), key=lambda e: e['t'])

@@ -11,7 +11,7 @@ def with_a_thaw(f, n, method, **body):
     def give(at, method, body):
         f.ask('Describe', at=leader)  # This opens the connection.
         time.sleep(max(0, at - now())), answers.append(f.ask(method, at=leader, **body))
-    for order in [background(give, at, 'Thaw', {'service': 'app'}), background(give, at + (-2 if CONTROL else 0.0005 * 2 ** (n % 4)), method, body)]:
+    for order in [background(give, at, 'Thaw', {'service': 'app', **f.ask('FindTarget', thaw={'service': 'app'}).get('target', {})}), background(give, at + (-2 if CONTROL else 0.0005 * 2 ** (n % 4)), method, body)]:
         order.join()
     return any(answers)
 

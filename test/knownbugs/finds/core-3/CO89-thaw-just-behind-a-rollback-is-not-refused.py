@@ -15,7 +15,7 @@ def scenario(f):
     def thaw():
         leader = f.leader()
         while not answered:
-            f.ask('Thaw', at=leader, service='app'), time.sleep(random.random() / 100)
+            f.ask('Thaw', at=leader, service='app', **f.ask('FindTarget', thaw={'service': 'app'}).get('target', {})), time.sleep(random.random() / 100)
     if not CONTROL:
         [background(thaw) for _ in range(12)], time.sleep(0.3)
     need(told(f, 'rollback', 'app', '--reason', 'it does harm') == 0, 'no rollback')

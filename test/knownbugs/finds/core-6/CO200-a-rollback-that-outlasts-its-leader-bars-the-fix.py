@@ -2,10 +2,19 @@
 the fix b3, and the operator repeats the order with its key, as told. That bars the fix, and returns every host to b2.
 With CASE=kill or CASE=pause only the leader fails, b3 is shipped meanwhile, and the command line repeats the order by itself. Those are races.
 Right: the rollback undoes b2 or is refused, and never bars a build that was shipped after it was given."""
+import re, shlex
 from lib import *
 
 globals().update(helpers('core-fixes-3'))
-ORDER = ['rollback', 'web', '--reason', 'b2 is bad', '--key', 'undo-b2']
+ORDER = ['rollback', 'web', '--reason', 'b2 is bad']
+
+
+def repeat(order, errors):
+    """Repeats an order under its key: as it was given, and as the whole command that exit code 5 has printed."""
+    if whole := re.search(r'^  fleetwave (.* --key (\S+))$', errors, re.M):
+        show(*order, '--key', whole[2]), show(*shlex.split(whole[1]))
+    else:
+        need(CONTROL, 'the whole command was not printed')
 
 
 def strike(names, how):
@@ -17,7 +26,7 @@ def scenario():
     fleet(), apply(service()), ship('b1'), build('b3')
     colleague, first = operator('colleague', 'deploy'), leader()
     ship('b2')  # Its permits are fresh, so the rollback waits.
-    rollback = subprocess.Popen([BINARY, *ORDER])
+    rollback = subprocess.Popen([BINARY, *ORDER], text=True, stderr=subprocess.PIPE)
     time.sleep(0.3)
     if CASE:
         shipping = subprocess.Popen([BINARY, 'ship', 'b3', '-s', 'web', *colleague])
@@ -28,7 +37,7 @@ def scenario():
         need(rollback.wait(120) == (0 if CONTROL else 5), f"the rollback exited with {rollback.returncode}")
         if not CONTROL:
             start(*CONTROLLERS), until(lambda: fw('history')[0] == 0, 60)
-        ship('b3', *colleague), show(*ORDER)
+        ship('b3', *colleague), repeat(ORDER, rollback.stderr.read())
     time.sleep(5), show('history', 'web')
     return 'b2' in tell('in the end') and 'barred' in show('ship', 'b3', '-s', 'web')[1]
 

@@ -12,7 +12,7 @@ def scenario():
         show('ship', 'b1', '-s', 'web', '--key', 'job-41', '--reason', again, *other, lines=2)
         return tell('hosts serve') != ['b2'] * 3
     apply(service()), ship('b0'), apply(service(more=TWO_STAGES)), ship('b1')
-    must_fw('approve', 'web', '--key', 'job-41', '--reason', 'job 41, try 1'), expect('b1')
+    must_fw('approve', 'web', '--rollout', json.loads(must_fw('history', 'web', '--json'))['rollouts'][0]['id'], '--key', 'job-41', '--reason', 'job 41, try 1'), expect('b1')
     ship('b2')
     time.sleep(int(CASE or 0))
     show('approve', 'web', '--key', 'job-41', '--reason', again, *other), settle(3)
