@@ -204,7 +204,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62, 0}
+	return file_control_proto_rawDescGZIP(), []int{63, 0}
 }
 
 type Done struct {
@@ -4197,7 +4197,7 @@ type HostStatus struct {
 	Node     *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Present  bool                   `protobuf:"varint,2,opt,name=present,proto3" json:"present,omitempty"`
 	Services []*HostService         `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
-	// These are empty while the host is silent. A supervisor follows its agent's version some minutes after an upgrade.
+	// These are empty while the host is silent. A supervisor follows its agent's version during an upgrade.
 	Processor          string   `protobuf:"bytes,30,opt,name=processor,proto3" json:"processor,omitempty"`
 	AgentVersion       string   `protobuf:"bytes,31,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"`
 	SupervisorVersions []string `protobuf:"bytes,32,rep,name=supervisor_versions,json=supervisorVersions,proto3" json:"supervisor_versions,omitempty"`
@@ -4693,6 +4693,50 @@ func (x *CreateTokenResponse) GetExpiresUnixMs() int64 {
 	return 0
 }
 
+type FinishUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgradeRequest) Reset() {
+	*x = FinishUpgradeRequest{}
+	mi := &file_control_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgradeRequest) ProtoMessage() {}
+
+func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *FinishUpgradeRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type SetLimitsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -4703,7 +4747,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4715,7 +4759,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4728,7 +4772,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -4756,7 +4800,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +4812,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +4825,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -4811,7 +4855,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4823,7 +4867,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4836,7 +4880,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -4873,7 +4917,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4885,7 +4929,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4898,7 +4942,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -4937,7 +4981,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4949,7 +4993,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4962,7 +5006,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 type DescribeResponse struct {
@@ -5003,7 +5047,7 @@ type DescribeResponse struct {
 	StateVersion uint32 `protobuf:"varint,500,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	// Set if this controller stores the log and votes, but cannot lead.
 	CannotLeadBecause string `protobuf:"bytes,501,opt,name=cannot_lead_because,json=cannotLeadBecause,proto3" json:"cannot_lead_because,omitempty"`
-	// The relays, stores and builders that this controller has lately refused for their version.
+	// The nodes that this controller has lately refused for their version.
 	TooOld []string `protobuf:"bytes,600,rep,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
 	// Set by the leader only: for each host whose identity several agents use at once, their machines.
 	ClonedHosts map[string]string `protobuf:"bytes,601,rep,name=cloned_hosts,json=clonedHosts,proto3" json:"cloned_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -5015,7 +5059,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5027,7 +5071,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5040,7 +5084,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -5234,7 +5278,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5246,7 +5290,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5259,7 +5303,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -5281,7 +5325,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5293,7 +5337,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5306,7 +5350,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -5339,7 +5383,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5351,7 +5395,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5364,7 +5408,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -5382,7 +5426,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5394,7 +5438,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5407,7 +5451,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 type BackupPart struct {
@@ -5423,7 +5467,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5435,7 +5479,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5448,7 +5492,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -5492,7 +5536,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5504,7 +5548,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5517,7 +5561,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *KeepRequest) GetKey() string {
@@ -5579,7 +5623,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5591,7 +5635,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5604,7 +5648,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -5625,7 +5669,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5637,7 +5681,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5650,7 +5694,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -5685,7 +5729,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5697,7 +5741,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5710,7 +5754,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -5740,7 +5784,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5752,7 +5796,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5765,7 +5809,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -5873,7 +5917,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5885,7 +5929,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5898,7 +5942,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -6249,7 +6293,7 @@ type ServiceHealth struct {
 
 func (x *ServiceHealth) Reset() {
 	*x = ServiceHealth{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6261,7 +6305,7 @@ func (x *ServiceHealth) String() string {
 func (*ServiceHealth) ProtoMessage() {}
 
 func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6274,7 +6318,7 @@ func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHealth.ProtoReflect.Descriptor instead.
 func (*ServiceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ServiceHealth) GetHosts() uint32 {
@@ -6361,7 +6405,7 @@ type KeptPrograms struct {
 
 func (x *KeptPrograms) Reset() {
 	*x = KeptPrograms{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6373,7 +6417,7 @@ func (x *KeptPrograms) String() string {
 func (*KeptPrograms) ProtoMessage() {}
 
 func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6386,7 +6430,7 @@ func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPrograms.ProtoReflect.Descriptor instead.
 func (*KeptPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *KeptPrograms) GetHosts() *SomeHosts {
@@ -6430,7 +6474,7 @@ type OldPrograms struct {
 
 func (x *OldPrograms) Reset() {
 	*x = OldPrograms{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6442,7 +6486,7 @@ func (x *OldPrograms) String() string {
 func (*OldPrograms) ProtoMessage() {}
 
 func (x *OldPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6455,7 +6499,7 @@ func (x *OldPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldPrograms.ProtoReflect.Descriptor instead.
 func (*OldPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *OldPrograms) GetKilled() *SomeHosts {
@@ -6511,7 +6555,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6523,7 +6567,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6536,7 +6580,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -6577,7 +6621,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6589,7 +6633,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6602,7 +6646,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *StageStatus) GetName() string {
@@ -6698,7 +6742,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6710,7 +6754,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6723,7 +6767,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -6816,7 +6860,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6828,7 +6872,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6841,7 +6885,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -6887,7 +6931,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6899,7 +6943,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6912,7 +6956,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -6959,7 +7003,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6971,7 +7015,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6984,7 +7028,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -7048,7 +7092,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7060,7 +7104,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7073,7 +7117,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -7114,7 +7158,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7126,7 +7170,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7139,7 +7183,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -7174,7 +7218,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7186,7 +7230,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7199,7 +7243,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Flow) GetBuild() string {
@@ -7264,7 +7308,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7276,7 +7320,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7289,7 +7333,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -7323,7 +7367,7 @@ type IntroduceRequest struct {
 
 func (x *IntroduceRequest) Reset() {
 	*x = IntroduceRequest{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7335,7 +7379,7 @@ func (x *IntroduceRequest) String() string {
 func (*IntroduceRequest) ProtoMessage() {}
 
 func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7348,7 +7392,7 @@ func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceRequest.ProtoReflect.Descriptor instead.
 func (*IntroduceRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *IntroduceRequest) GetCertificate() []byte {
@@ -7368,7 +7412,7 @@ type IntroduceResponse struct {
 
 func (x *IntroduceResponse) Reset() {
 	*x = IntroduceResponse{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7380,7 +7424,7 @@ func (x *IntroduceResponse) String() string {
 func (*IntroduceResponse) ProtoMessage() {}
 
 func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7393,7 +7437,7 @@ func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceResponse.ProtoReflect.Descriptor instead.
 func (*IntroduceResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *IntroduceResponse) GetOffRecord() []byte {
@@ -7413,7 +7457,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7425,7 +7469,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7438,7 +7482,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -7461,7 +7505,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7473,7 +7517,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7486,7 +7530,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -7518,7 +7562,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7530,7 +7574,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7543,7 +7587,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 type GetRosterRequest struct {
@@ -7554,7 +7598,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7566,7 +7610,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7579,7 +7623,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 type ObserveCommitsRequest struct {
@@ -7605,7 +7649,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7617,7 +7661,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7630,7 +7674,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -7714,7 +7758,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7726,7 +7770,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7739,7 +7783,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{92}
+	return file_control_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -7792,7 +7836,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7804,7 +7848,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7817,7 +7861,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{93}
+	return file_control_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Setback) GetCommit() string {
@@ -7872,7 +7916,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7884,7 +7928,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7897,7 +7941,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{94}
+	return file_control_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -7976,7 +8020,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7988,7 +8032,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8001,7 +8045,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{95}
+	return file_control_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Change) GetCommit() string {
@@ -8028,7 +8072,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8040,7 +8084,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8053,7 +8097,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{96}
+	return file_control_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -8095,7 +8139,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8107,7 +8151,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8120,7 +8164,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{97}
+	return file_control_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -8238,7 +8282,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8250,7 +8294,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8263,7 +8307,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{98}
+	return file_control_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -8342,7 +8386,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8354,7 +8398,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8367,7 +8411,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{99}
+	return file_control_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -8426,7 +8470,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8438,7 +8482,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8451,7 +8495,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{100}
+	return file_control_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -8505,7 +8549,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8517,7 +8561,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8530,7 +8574,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{101}
+	return file_control_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -9048,7 +9092,9 @@ const file_control_proto_rawDesc = "" +
 	"\bany_host\x18\xd8\x04 \x01(\bR\aanyHost\"S\n" +
 	"\x13CreateTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12&\n" +
-	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"R\n" +
+	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"(\n" +
+	"\x14FinishUpgradeRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"R\n" +
 	"\x10SetLimitsRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x06limits\x18\x02 \x01(\v2\x14.fleetwave.v1.LimitsR\x06limits\"H\n" +
@@ -9432,7 +9478,7 @@ const file_control_proto_rawDesc = "" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\x12&\n" +
 	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith\x12(\n" +
 	"\x0fcommands_digest\x18\x9c1 \x01(\tR\x0ecommandsDigest\x12\x19\n" +
-	"\aoverdue\x18\xd0A \x01(\bR\aoverdue2\x94\x19\n" +
+	"\aoverdue\x18\xd0A \x01(\bR\aoverdue2\xdd\x19\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -9473,7 +9519,8 @@ const file_control_proto_rawDesc = "" +
 	"\fRevokeTokens\x12!.fleetwave.v1.RevokeTokensRequest\x1a\x12.fleetwave.v1.Done\x12?\n" +
 	"\tSetAccess\x12\x1e.fleetwave.v1.SetAccessRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tGetAccess\x12\x1e.fleetwave.v1.GetAccessRequest\x1a\x1f.fleetwave.v1.GetAccessResponse\x12?\n" +
-	"\tSetLimits\x12\x1e.fleetwave.v1.SetLimitsRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
+	"\tSetLimits\x12\x1e.fleetwave.v1.SetLimitsRequest\x1a\x12.fleetwave.v1.Done\x12G\n" +
+	"\rFinishUpgrade\x12\".fleetwave.v1.FinishUpgradeRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tListAudit\x12\x1e.fleetwave.v1.ListAuditRequest\x1a\x1f.fleetwave.v1.ListAuditResponse\x12L\n" +
 	"\tGetKeyUse\x12\x1e.fleetwave.v1.GetKeyUseRequest\x1a\x1f.fleetwave.v1.GetKeyUseResponse\x12M\n" +
 	"\x10ChangeController\x12%.fleetwave.v1.ChangeControllerRequest\x1a\x12.fleetwave.v1.Done\x12A\n" +
@@ -9521,7 +9568,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 114)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 115)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -9581,115 +9628,116 @@ var file_control_proto_goTypes = []any{
 	(*RevokeTokensRequest)(nil),         // 55: fleetwave.v1.RevokeTokensRequest
 	(*CreateTokenRequest)(nil),          // 56: fleetwave.v1.CreateTokenRequest
 	(*CreateTokenResponse)(nil),         // 57: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 58: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 59: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 60: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 61: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 62: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 63: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 64: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 65: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 66: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 67: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 68: fleetwave.v1.BackupPart
-	(*KeepRequest)(nil),                 // 69: fleetwave.v1.KeepRequest
-	(*RestoreResponse)(nil),             // 70: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 71: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 72: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 73: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 74: fleetwave.v1.ServiceStatus
-	(*ServiceHealth)(nil),               // 75: fleetwave.v1.ServiceHealth
-	(*KeptPrograms)(nil),                // 76: fleetwave.v1.KeptPrograms
-	(*OldPrograms)(nil),                 // 77: fleetwave.v1.OldPrograms
-	(*SomeHosts)(nil),                   // 78: fleetwave.v1.SomeHosts
-	(*StageStatus)(nil),                 // 79: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 80: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 81: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 82: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 83: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 84: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 85: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 86: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 87: fleetwave.v1.EnrolRequest
-	(*IntroduceRequest)(nil),            // 88: fleetwave.v1.IntroduceRequest
-	(*IntroduceResponse)(nil),           // 89: fleetwave.v1.IntroduceResponse
-	(*RenewRequest)(nil),                // 90: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 91: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 92: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 93: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 94: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 95: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 96: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 97: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 98: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 99: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 100: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 101: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 102: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 103: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 104: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 105: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 106: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 107: fleetwave.v1.DescribeResponse.StoresBehindEntry
-	nil,                                 // 108: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 109: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 110: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 111: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 112: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 113: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 114: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 115: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 116: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 117: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 118: fleetwave.v1.Stamp
-	(*Release)(nil),                     // 119: fleetwave.v1.Release
-	(*Selector)(nil),                    // 120: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 121: fleetwave.v1.Stage
-	(*Tree)(nil),                        // 122: fleetwave.v1.Tree
-	(*Signed)(nil),                      // 123: fleetwave.v1.Signed
-	(*Node)(nil),                        // 124: fleetwave.v1.Node
-	(*Policy)(nil),                      // 125: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 126: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 127: fleetwave.v1.Commit
-	(CommitState_Reason)(0),             // 128: fleetwave.v1.CommitState.Reason
-	(*CanaryRun)(nil),                   // 129: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 130: fleetwave.v1.Role
-	(*Limits)(nil),                      // 131: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 132: fleetwave.v1.Incident
-	(*Proposal)(nil),                    // 133: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 134: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 135: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 136: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 137: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 138: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 139: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 140: fleetwave.v1.ListProvidersResponse
+	(*FinishUpgradeRequest)(nil),        // 58: fleetwave.v1.FinishUpgradeRequest
+	(*SetLimitsRequest)(nil),            // 59: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 60: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 61: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 62: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 63: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 64: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 65: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 66: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 67: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 68: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 69: fleetwave.v1.BackupPart
+	(*KeepRequest)(nil),                 // 70: fleetwave.v1.KeepRequest
+	(*RestoreResponse)(nil),             // 71: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 72: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 73: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 74: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 75: fleetwave.v1.ServiceStatus
+	(*ServiceHealth)(nil),               // 76: fleetwave.v1.ServiceHealth
+	(*KeptPrograms)(nil),                // 77: fleetwave.v1.KeptPrograms
+	(*OldPrograms)(nil),                 // 78: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 79: fleetwave.v1.SomeHosts
+	(*StageStatus)(nil),                 // 80: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 81: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 82: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 83: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 84: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 85: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 86: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 87: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 88: fleetwave.v1.EnrolRequest
+	(*IntroduceRequest)(nil),            // 89: fleetwave.v1.IntroduceRequest
+	(*IntroduceResponse)(nil),           // 90: fleetwave.v1.IntroduceResponse
+	(*RenewRequest)(nil),                // 91: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 92: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 93: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 94: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 95: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 96: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 97: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 98: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 99: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 100: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 101: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 102: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 103: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 104: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 105: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 106: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 107: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 108: fleetwave.v1.DescribeResponse.StoresBehindEntry
+	nil,                                 // 109: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 110: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 111: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 112: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 113: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 114: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 115: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 116: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 117: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 118: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 119: fleetwave.v1.Stamp
+	(*Release)(nil),                     // 120: fleetwave.v1.Release
+	(*Selector)(nil),                    // 121: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 122: fleetwave.v1.Stage
+	(*Tree)(nil),                        // 123: fleetwave.v1.Tree
+	(*Signed)(nil),                      // 124: fleetwave.v1.Signed
+	(*Node)(nil),                        // 125: fleetwave.v1.Node
+	(*Policy)(nil),                      // 126: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 127: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 128: fleetwave.v1.Commit
+	(CommitState_Reason)(0),             // 129: fleetwave.v1.CommitState.Reason
+	(*CanaryRun)(nil),                   // 130: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 131: fleetwave.v1.Role
+	(*Limits)(nil),                      // 132: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 133: fleetwave.v1.Incident
+	(*Proposal)(nil),                    // 134: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 135: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 136: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 137: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 138: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 139: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 140: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 141: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	117, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	118, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	21,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	21,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	118, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	119, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	10,  // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	105, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	117, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	106, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	118, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	20,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	21,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	79,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	80,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	19,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	98,  // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
-	119, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	120, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	119, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	119, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	119, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	121, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	99,  // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
+	120, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	121, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	120, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	120, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	120, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	122, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	18,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	122, // 19: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
-	123, // 20: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	124, // 21: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	125, // 22: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	126, // 23: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	123, // 19: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
+	124, // 20: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	125, // 21: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	126, // 22: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	127, // 23: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	35,  // 24: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
 	38,  // 25: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
 	36,  // 26: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
@@ -9697,93 +9745,93 @@ var file_control_proto_depIdxs = []int32{
 	37,  // 28: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	34,  // 29: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
 	0,   // 30: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	127, // 31: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	128, // 31: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	40,  // 32: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	127, // 33: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	128, // 33: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	41,  // 34: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	78,  // 35: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	78,  // 36: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	128, // 37: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
-	127, // 38: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	79,  // 35: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	79,  // 36: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
+	129, // 37: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
+	128, // 38: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
 	46,  // 39: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	129, // 40: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	120, // 41: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	130, // 40: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	121, // 41: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	52,  // 42: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	124, // 43: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	125, // 43: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	53,  // 44: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 45: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	106, // 46: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	130, // 47: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	120, // 48: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	131, // 49: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	61,  // 50: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	118, // 51: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	124, // 52: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	107, // 53: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	108, // 54: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	109, // 55: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	110, // 56: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	111, // 57: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	112, // 58: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	107, // 46: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	131, // 47: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	121, // 48: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	132, // 49: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	62,  // 50: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	119, // 51: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	125, // 52: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	108, // 53: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	109, // 54: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	110, // 55: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	111, // 56: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	112, // 57: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	113, // 58: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
 	2,   // 59: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	124, // 60: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	123, // 61: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	74,  // 62: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	118, // 63: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	126, // 64: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	83,  // 65: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	84,  // 66: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	86,  // 67: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	125, // 60: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	124, // 61: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	75,  // 62: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	119, // 63: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	127, // 64: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	84,  // 65: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	85,  // 66: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	87,  // 67: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
 	21,  // 68: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	82,  // 69: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	81,  // 70: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	127, // 71: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	127, // 72: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	132, // 73: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	79,  // 74: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	75,  // 75: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	78,  // 76: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	78,  // 77: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	78,  // 78: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	78,  // 79: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	127, // 80: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	78,  // 81: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	78,  // 82: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	78,  // 83: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	77,  // 84: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	76,  // 85: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	78,  // 86: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	78,  // 87: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	78,  // 88: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	78,  // 89: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	78,  // 90: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	78,  // 91: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	80,  // 92: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	118, // 93: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	129, // 94: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	83,  // 95: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	86,  // 96: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	85,  // 97: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	83,  // 98: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	124, // 99: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	123, // 100: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	127, // 101: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	113, // 102: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	114, // 103: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	115, // 104: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	116, // 105: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	117, // 106: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	127, // 107: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	98,  // 108: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	98,  // 109: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	122, // 110: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	95,  // 111: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	117, // 112: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	98,  // 113: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	133, // 114: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	133, // 115: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	96,  // 116: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	96,  // 117: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	83,  // 69: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	82,  // 70: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	128, // 71: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	128, // 72: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	133, // 73: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	80,  // 74: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	76,  // 75: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	79,  // 76: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	79,  // 77: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	79,  // 78: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	79,  // 79: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	128, // 80: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	79,  // 81: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	79,  // 82: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	79,  // 83: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	78,  // 84: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	77,  // 85: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	79,  // 86: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	79,  // 87: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	79,  // 88: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	79,  // 89: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	79,  // 90: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	79,  // 91: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	81,  // 92: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	119, // 93: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	130, // 94: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	84,  // 95: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	87,  // 96: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	86,  // 97: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	84,  // 98: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	125, // 99: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	124, // 100: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	128, // 101: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	114, // 102: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	115, // 103: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	116, // 104: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	117, // 105: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	118, // 106: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	128, // 107: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	99,  // 108: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	99,  // 109: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	123, // 110: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	96,  // 111: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	118, // 112: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	99,  // 113: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	134, // 114: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	134, // 115: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	97,  // 116: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	97,  // 117: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
 	4,   // 118: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
 	16,  // 119: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
 	17,  // 120: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
@@ -9815,99 +9863,101 @@ var file_control_proto_depIdxs = []int32{
 	54,  // 146: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
 	56,  // 147: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
 	55,  // 148: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	134, // 149: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	135, // 150: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	58,  // 151: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	59,  // 152: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	6,   // 153: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	65,  // 154: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	67,  // 155: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	66,  // 156: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	66,  // 157: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	62,  // 158: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	64,  // 159: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	68,  // 160: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	69,  // 161: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	71,  // 162: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	72,  // 163: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	72,  // 164: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	87,  // 165: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	136, // 166: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	137, // 167: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	90,  // 168: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	93,  // 169: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	14,  // 170: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	92,  // 171: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	88,  // 172: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	94,  // 173: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	95,  // 174: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	102, // 175: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	104, // 176: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	99,  // 177: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	101, // 178: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 179: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 180: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	18,  // 181: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	23,  // 182: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 183: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 184: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	9,   // 185: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	12,  // 186: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 187: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	25,  // 188: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	138, // 189: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	126, // 190: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	126, // 191: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	31,  // 192: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	33,  // 193: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	126, // 194: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 195: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	126, // 196: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	126, // 197: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	40,  // 198: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	47,  // 199: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	49,  // 200: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 201: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 202: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 203: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 204: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	3,   // 205: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	51,  // 206: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	124, // 207: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	57,  // 208: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 209: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 210: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	139, // 211: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 212: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	60,  // 213: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	7,   // 214: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	3,   // 215: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	68,  // 216: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 217: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 218: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	63,  // 219: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 220: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	70,  // 221: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	18,  // 222: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 223: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	73,  // 224: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	73,  // 225: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	91,  // 226: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	140, // 227: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	91,  // 228: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	91,  // 229: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	123, // 230: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	15,  // 231: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 232: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	89,  // 233: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	3,   // 234: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	97,  // 235: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	103, // 236: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 237: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	100, // 238: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 239: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	179, // [179:240] is the sub-list for method output_type
-	118, // [118:179] is the sub-list for method input_type
+	135, // 149: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	136, // 150: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	59,  // 151: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	58,  // 152: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
+	60,  // 153: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	6,   // 154: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	66,  // 155: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	68,  // 156: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	67,  // 157: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	67,  // 158: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	63,  // 159: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	65,  // 160: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	69,  // 161: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	70,  // 162: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	72,  // 163: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	73,  // 164: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	73,  // 165: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	88,  // 166: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	137, // 167: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	138, // 168: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	91,  // 169: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	94,  // 170: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	14,  // 171: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	93,  // 172: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	89,  // 173: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	95,  // 174: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	96,  // 175: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	103, // 176: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	105, // 177: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	100, // 178: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	102, // 179: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 180: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 181: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	18,  // 182: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	23,  // 183: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 184: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 185: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	9,   // 186: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	12,  // 187: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 188: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	25,  // 189: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	139, // 190: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	127, // 191: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	127, // 192: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	31,  // 193: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	33,  // 194: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	127, // 195: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 196: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	127, // 197: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	127, // 198: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	40,  // 199: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	47,  // 200: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	49,  // 201: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 202: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 203: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 204: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 205: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	3,   // 206: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	51,  // 207: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	125, // 208: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	57,  // 209: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 210: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 211: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	140, // 212: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 213: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	3,   // 214: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
+	61,  // 215: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	7,   // 216: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	3,   // 217: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	69,  // 218: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 219: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 220: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	64,  // 221: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 222: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	71,  // 223: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	18,  // 224: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 225: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	74,  // 226: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	74,  // 227: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	92,  // 228: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	141, // 229: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	92,  // 230: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	92,  // 231: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	124, // 232: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	15,  // 233: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 234: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	90,  // 235: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	3,   // 236: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	98,  // 237: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	104, // 238: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 239: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	101, // 240: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 241: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	180, // [180:242] is the sub-list for method output_type
+	118, // [118:180] is the sub-list for method input_type
 	118, // [118:118] is the sub-list for extension type_name
 	118, // [118:118] is the sub-list for extension extendee
 	0,   // [0:118] is the sub-list for field type_name
@@ -9936,7 +9986,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   114,
+			NumMessages:   115,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -113,6 +113,8 @@ const (
 	ControlGetAccessProcedure = "/fleetwave.v1.Control/GetAccess"
 	// ControlSetLimitsProcedure is the fully-qualified name of the Control's SetLimits RPC.
 	ControlSetLimitsProcedure = "/fleetwave.v1.Control/SetLimits"
+	// ControlFinishUpgradeProcedure is the fully-qualified name of the Control's FinishUpgrade RPC.
+	ControlFinishUpgradeProcedure = "/fleetwave.v1.Control/FinishUpgrade"
 	// ControlListAuditProcedure is the fully-qualified name of the Control's ListAudit RPC.
 	ControlListAuditProcedure = "/fleetwave.v1.Control/ListAudit"
 	// ControlGetKeyUseProcedure is the fully-qualified name of the Control's GetKeyUse RPC.
@@ -226,6 +228,9 @@ type ControlClient interface {
 	SetAccess(context.Context, *api.SetAccessRequest) (*api.Done, error)
 	GetAccess(context.Context, *api.GetAccessRequest) (*api.GetAccessResponse, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
+	// Ends an upgrade of Fleetwave: from then on, nodes and commands of earlier releases are refused. It is itself refused until every
+	// counted host has the leader's release as its package, its agent and its supervisors, and no older server is connected.
+	FinishUpgrade(context.Context, *api.FinishUpgradeRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
 	// Says whether the caller has used an order's key. Whatever it orders with a used key changes nothing.
 	GetKeyUse(context.Context, *api.GetKeyUseRequest) (*api.GetKeyUseResponse, error)
@@ -466,6 +471,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("SetLimits")),
 			connect.WithClientOptions(opts...),
 		),
+		finishUpgrade: connect.NewClient[api.FinishUpgradeRequest, api.Done](
+			httpClient,
+			baseURL+ControlFinishUpgradeProcedure,
+			connect.WithSchema(controlMethods.ByName("FinishUpgrade")),
+			connect.WithClientOptions(opts...),
+		),
 		listAudit: connect.NewClient[api.ListAuditRequest, api.ListAuditResponse](
 			httpClient,
 			baseURL+ControlListAuditProcedure,
@@ -571,6 +582,7 @@ type controlClient struct {
 	setAccess        *connect.Client[api.SetAccessRequest, api.Done]
 	getAccess        *connect.Client[api.GetAccessRequest, api.GetAccessResponse]
 	setLimits        *connect.Client[api.SetLimitsRequest, api.Done]
+	finishUpgrade    *connect.Client[api.FinishUpgradeRequest, api.Done]
 	listAudit        *connect.Client[api.ListAuditRequest, api.ListAuditResponse]
 	getKeyUse        *connect.Client[api.GetKeyUseRequest, api.GetKeyUseResponse]
 	changeController *connect.Client[api.ChangeControllerRequest, api.Done]
@@ -890,6 +902,15 @@ func (c *controlClient) SetLimits(ctx context.Context, req *api.SetLimitsRequest
 	return nil, err
 }
 
+// FinishUpgrade calls fleetwave.v1.Control.FinishUpgrade.
+func (c *controlClient) FinishUpgrade(ctx context.Context, req *api.FinishUpgradeRequest) (*api.Done, error) {
+	response, err := c.finishUpgrade.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListAudit calls fleetwave.v1.Control.ListAudit.
 func (c *controlClient) ListAudit(ctx context.Context, req *api.ListAuditRequest) (*api.ListAuditResponse, error) {
 	response, err := c.listAudit.CallUnary(ctx, connect.NewRequest(req))
@@ -1036,6 +1057,9 @@ type ControlHandler interface {
 	SetAccess(context.Context, *api.SetAccessRequest) (*api.Done, error)
 	GetAccess(context.Context, *api.GetAccessRequest) (*api.GetAccessResponse, error)
 	SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error)
+	// Ends an upgrade of Fleetwave: from then on, nodes and commands of earlier releases are refused. It is itself refused until every
+	// counted host has the leader's release as its package, its agent and its supervisors, and no older server is connected.
+	FinishUpgrade(context.Context, *api.FinishUpgradeRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
 	// Says whether the caller has used an order's key. Whatever it orders with a used key changes nothing.
 	GetKeyUse(context.Context, *api.GetKeyUseRequest) (*api.GetKeyUseResponse, error)
@@ -1272,6 +1296,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("SetLimits")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlFinishUpgradeHandler := connect.NewUnaryHandlerSimple(
+		ControlFinishUpgradeProcedure,
+		svc.FinishUpgrade,
+		connect.WithSchema(controlMethods.ByName("FinishUpgrade")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlListAuditHandler := connect.NewUnaryHandlerSimple(
 		ControlListAuditProcedure,
 		svc.ListAudit,
@@ -1408,6 +1438,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlGetAccessHandler.ServeHTTP(w, r)
 		case ControlSetLimitsProcedure:
 			controlSetLimitsHandler.ServeHTTP(w, r)
+		case ControlFinishUpgradeProcedure:
+			controlFinishUpgradeHandler.ServeHTTP(w, r)
 		case ControlListAuditProcedure:
 			controlListAuditHandler.ServeHTTP(w, r)
 		case ControlGetKeyUseProcedure:
@@ -1573,6 +1605,10 @@ func (UnimplementedControlHandler) GetAccess(context.Context, *api.GetAccessRequ
 
 func (UnimplementedControlHandler) SetLimits(context.Context, *api.SetLimitsRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.SetLimits is not implemented"))
+}
+
+func (UnimplementedControlHandler) FinishUpgrade(context.Context, *api.FinishUpgradeRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.FinishUpgrade is not implemented"))
 }
 
 func (UnimplementedControlHandler) ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error) {

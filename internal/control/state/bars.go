@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"slices"
 	"sort"
 
@@ -23,12 +22,9 @@ func (svc *Service) Barred(build string) *api.Bar {
 	return &api.Bar{Build: build, Cause: api.Cause_CAUSE_OPERATOR, Reason: "barred long ago or before a restore, for a reason that is no longer kept", Made: &api.Stamp{}}
 }
 
-const oldBarBytes = 16
+const oldBarBytes = fleet.BarDigestBytes
 
-func oldBarOf(build string) []byte {
-	sum := sha256.Sum256([]byte(build))
-	return sum[:oldBarBytes]
-}
+func oldBarOf(build string) []byte { return fleet.BarDigest(build) }
 
 // findOldBar returns the offset in OldBars at which a build is, or would be.
 func (svc *Service) findOldBar(build string) (offset int, found bool) {

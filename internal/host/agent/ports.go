@@ -80,10 +80,3 @@ func ownPorts(config Config) []int {
 	}
 	return portguard.PortsOf(append([]string{config.Listen}, config.AlsoListens...)...)
 }
-
-// inheritsTrust reports whether an upgrade has brought this agent to a host that has never kept services apart. Such an agent has the flags
-// of the installed one, which was allowed to run here.
-func inheritsTrust(dataDir string, config Config) bool {
-	rolledOut := config.Launcher != nil && config.Launcher.Agent.SHA256 != ""
-	return rolledOut && !portguard.HasBeenUsed(filepath.Join(dataDir, portsDir))
-}

@@ -94,10 +94,12 @@ type Tracer interface {
 
 // Config is what an Agent works through.
 type Config struct {
-	Env      Environment
-	Identity Identity
-	Builds   Builds
-	Secrets  Secrets // may be nil if no service has secrets
+	// LeftToUpgrade, if set, says what must be done on the host before an upgrade can be finished. It must not block.
+	LeftToUpgrade func() []string
+	Env           Environment
+	Identity      Identity
+	Builds        Builds
+	Secrets       Secrets // may be nil if no service has secrets
 	// FindFolders starts to look for a release's lasting folders, and calls done later. It may be nil if the host has no real disk.
 	FindFolders func(service string, find reconcile.FindFolders, done func(keepsHome bool, err error))
 	// Renew starts to fetch a new certificate for the Identity, and does not block. It may be nil if labels never change.

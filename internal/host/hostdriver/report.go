@@ -19,6 +19,7 @@ type reports struct {
 	number             uint64
 	last               []*api.ServiceReport
 	supervisorVersions []string
+	leftToUpgrade      []string
 	sentAt             time.Duration // zero if a whole report is due, as on a new connection
 }
 
@@ -37,6 +38,11 @@ func (a *Agent) report(now time.Duration) (wake time.Duration) {
 	r := &a.reports
 	if versions := a.supervisorVersions(); !slices.Equal(versions, r.supervisorVersions) {
 		r.supervisorVersions, r.sentAt = versions, 0
+	}
+	if a.LeftToUpgrade != nil {
+		if left := a.LeftToUpgrade(); !slices.Equal(left, r.leftToUpgrade) {
+			r.leftToUpgrade, r.sentAt = left, 0
+		}
 	}
 	switch {
 	case r.sentAt != 0 && now < r.sentAt+gap && slices.EqualFunc(services, r.last, sameNews):
@@ -71,6 +77,9 @@ func (a *Agent) hostFacts() []*api.Fact {
 	facts := []*api.Fact{{Kind: api.Fact_KIND_PROCESSOR, Subject: a.Processor}, {Kind: api.Fact_KIND_AGENT_VERSION, Subject: a.Version}}
 	for _, version := range a.reports.supervisorVersions {
 		facts = append(facts, &api.Fact{Kind: api.Fact_KIND_SUPERVISOR_VERSION, Subject: version})
+	}
+	for _, what := range a.reports.leftToUpgrade {
+		facts = append(facts, &api.Fact{Kind: api.Fact_KIND_LEFT_TO_UPGRADE, Subject: what})
 	}
 	return facts
 }

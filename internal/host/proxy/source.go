@@ -138,14 +138,28 @@ func routeSpareSourcesSeldom() error {
 // All of the host's supervisors share the route, so it stays until the next boot.
 func routeSpareSources() error {
 	const loopbackIndex = 1
-	first := spareSources.Addr().AsSlice()
-	if routes, _ := netlink.RouteGet(first); len(routes) > 0 && routes[0].Type == unix.RTN_LOCAL {
+	if hasSpareSources() {
 		return nil
 	}
 	return netlink.RouteReplace(&netlink.Route{
-		Dst:   &net.IPNet{IP: first, Mask: net.CIDRMask(spareSources.Bits(), spareSources.Addr().BitLen())},
+		Dst:   &net.IPNet{IP: spareSources.Addr().AsSlice(), Mask: net.CIDRMask(spareSources.Bits(), spareSources.Addr().BitLen())},
 		Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST, LinkIndex: loopbackIndex,
 	})
+}
+
+func hasSpareSources() bool {
+	routes, _ := netlink.RouteGet(spareSources.Addr().AsSlice())
+	return len(routes) > 0 && routes[0].Type == unix.RTN_LOCAL
+}
+
+// CheckRemoteClients returns an error if this process would have to pass remote clients on from the host's own address. It changes nothing.
+func CheckRemoteClients() error {
+	var capabilities [2]unix.CapUserData
+	_ = unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0])
+	if capabilities[0].Effective&(1<<unix.CAP_NET_ADMIN) != 0 || hasSpareSources() {
+		return nil
+	}
+	return fmt.Errorf("programs see remote clients as coming from this host's own address: run the agent as root, or run `ip route add local %v dev lo` at each boot", spareSources)
 }
 
 func connectFrom(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {

@@ -78,6 +78,7 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 	f.setAccess(nil)
 	recorded("SetAccess", "admin .*(access|sign in)")
 	recorded("SetLimits", "admin +limited", "limits", "set", "--wan", "1000")
+	recorded("FinishUpgrade", "admin +finished the upgrade", "upgrade", "--finish")
 	recorded("Backup", "admin +took a backup", "backup", filepath.Join(dir, "backup"))
 	leaver := f.Of(host)[0].Name
 	recorded("ChangeNode", "admin .*"+leaver, "hosts", "allow-leave", leaver)
@@ -104,7 +105,7 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 		}
 		for j := range services.Get(i).Methods().Len() {
 			call := string(services.Get(i).Methods().Get(j).Name())
-			if isRead := regexp.MustCompile("^(Get|List|Watch|Describe|Fetch)").MatchString(call); !isRead && !made[call] && others[call] == "" {
+			if isRead := regexp.MustCompile("^(Get|List|Watch|Describe|Fetch|Find)").MatchString(call); !isRead && !made[call] && others[call] == "" {
 				t.Errorf("nothing shows that %s is in the audit record", call)
 			}
 		}

@@ -28,9 +28,13 @@ func (a *app) upgradeCommand() *cobra.Command {
 		waves   []float64
 		bake    time.Duration
 		detach  bool
+		finish  bool
 	)
-	c := a.order("upgrade BINARY...", "Roll out a new agent to every host, with one binary for each kind of processor",
+	c := a.order("upgrade [BINARY]...", "Roll out a new agent to every host, with one binary for each kind of processor",
 		func(ctx context.Context, key string, paths []string) error {
+			if finish {
+				return a.finishUpgrade(ctx, key)
+			}
 			spec := fleet.AgentSpec(waves, bake)
 			fleet.FillDefaults(spec)
 			if err := fleet.CheckService(spec); err != nil {
@@ -69,7 +73,25 @@ func (a *app) upgradeCommand() *cobra.Command {
 	c.Flags().DurationVar(&bake, "bake", upgradeBake, "how long the new agents of each wave must stay healthy")
 	c.Flags().BoolVar(&request.DespiteFreeze, "despite-freeze", false, "go ahead although upgrades are frozen, as they are after a rollback")
 	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once the stores have the binaries, without waiting for the rollout to end")
+	c.Flags().BoolVar(&finish, "finish", false, "end the upgrade, once every machine has the new package: earlier nodes and commands are then refused")
+	for _, flag := range []string{"waves", "bake", "despite-freeze", "detach"} {
+		c.MarkFlagsMutuallyExclusive("finish", flag)
+	}
+	c.Args = func(c *cobra.Command, paths []string) error {
+		if finish {
+			return argumentsOf("upgrade")(c, paths)
+		}
+		return argumentsOf("upgrade BINARY...")(c, paths)
+	}
 	return c
+}
+
+func (a *app) finishUpgrade(ctx context.Context, key string) error {
+	done, err := a.client.FinishUpgrade(ctx, &api.FinishUpgradeRequest{Key: key})
+	if err != nil {
+		return orderError(err, key)
+	}
+	return a.showf(done, "The upgrade is finished. Nodes and commands of earlier releases are now refused.")
 }
 
 // gather checks that the files are one version of Fleetwave for different processors, and makes a build of them in a new folder.

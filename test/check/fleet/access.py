@@ -63,6 +63,7 @@ def roles(f):
     calls, before, tries = calls_about_app(stable, running), audit(f), 0
     keyed = lambda call: call.body | {"key": f.key()} if call.role != "view" and call.method != "Overrule" else call.body
     grave = [Call("admin", "Overrule", {"reason": "theft"}), Call("admin", "RotateKeys", {}), Call("admin", "RetireKeys", {}),
+             Call("admin", "FinishUpgrade", {}),
              Call("controller", "Record", {"by": "admin", "what": "a lie"}),
              Call("admin", "ChangeController", {"action": "ACTION_REMOVE", "controller": {"name": "c3"}})]
 

@@ -1,0 +1,101 @@
+package agent
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor"
+)
+
+// A client may have a page of a build that has since been barred, from another host. A file server here answers "not modified" unless its
+// own file is newer. A host that has had the barred build's files renews the times of those that differ. Any other must renew them all.
+
+const (
+	// seenBarsName is the file in a service's folder that has the goal's recent bars, as of when file times were last renewed for them.
+	seenBarsName = "seen-bars"
+	// maxCompared is how many removed builds are remembered. A bar of an older one renews every file.
+	maxCompared = 256
+)
+
+// barsSeen is what a host knows of the barred builds that it has had.
+type barsSeen struct {
+	mu       sync.Mutex
+	compared [][]byte // the digests of the builds whose files were compared before they were removed
+	// handling is held while the times are renewed for a goal.
+	handling sync.Mutex
+}
+
+// retimeAfterOthers keeps file servers from answering "not modified" to clients that have the files of a build which is not kept.
+func (p *swarmPayload) retimeAfterOthers(kept []string) {
+	for key := range p.wanted.Range {
+		if w := key.(wantedBuild); !slices.Contains(kept, w.build) {
+			supervisor.RetimeAfter(filepath.Join(p.servicesDir, w.service), p.Dir(w.build))
+			if p.hasFiles(w.build) {
+				p.bars.mu.Lock()
+				p.bars.compared = append(p.bars.compared[max(0, len(p.bars.compared)-maxCompared):], fleet.BarDigest(w.build))
+				p.bars.mu.Unlock()
+			}
+			p.wanted.Delete(w)
+		}
+	}
+}
+
+func (p *swarmPayload) hasFiles(build string) bool {
+	if _, unscanned := p.unscanned.Load(build); unscanned {
+		return false
+	}
+	held, ok := p.cache.Get(build)
+	if !ok || !held.IsWhole() {
+		return false
+	}
+	files, _ := os.ReadDir(held.Dir())
+	return len(files) > 0
+}
+
+// retimeAfterBars renews the times of all of a service's files, if a build has been barred whose files this host has not had.
+func (p *swarmPayload) retimeAfterBars(service string, bars []byte) {
+	p.bars.handling.Lock()
+	defer p.bars.handling.Unlock()
+	dir := filepath.Join(p.servicesDir, service)
+	seen, _ := os.ReadFile(filepath.Join(dir, seenBarsName))
+	if bytes.Equal(seen, bars) {
+		return
+	}
+	known := slices.Collect(slices.Chunk(seen, fleet.BarDigestBytes))
+	for key := range p.wanted.Range {
+		if w := key.(wantedBuild); w.service == service && p.hasFiles(w.build) {
+			known = append(known, fleet.BarDigest(w.build))
+		}
+	}
+	p.bars.mu.Lock()
+	known = append(known, p.bars.compared...)
+	p.bars.mu.Unlock()
+	for bar := range slices.Chunk(bars, fleet.BarDigestBytes) {
+		if !slices.ContainsFunc(known, func(digest []byte) bool { return bytes.Equal(digest, bar) }) {
+			supervisor.RetimeAll(dir)
+			break
+		}
+	}
+	_ = os.WriteFile(filepath.Join(dir, seenBarsName), bars, 0o600) // Without it the times are renewed once more.
+}
+
+// retimingMemory is a Memory that has the payload look at the bars of each goal that is saved.
+type retimingMemory struct {
+	Memory
+	payload *swarmPayload
+}
+
+func (m retimingMemory) Save(service string, memory *api.HostMemory) error {
+	err := m.Memory.Save(service, memory)
+	if goal := new(api.Goal); err == nil && proto.Unmarshal(memory.Goal.GetBody(), goal) == nil && len(goal.RecentBars) > 0 {
+		go m.payload.retimeAfterBars(service, goal.RecentBars) // A rollback must not wait for it.
+	}
+	return err
+}
