@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
@@ -43,5 +44,13 @@ func TestABuildIsStillReadyUnderALeaderThatItsStoresHaveYetToReach(t *testing.T)
 	build, err := admin.GetBuild(ctx, &api.GetBuildRequest{Build: shipped.Rollouts[0].Release.Build})
 	if succeeds(err); build.Ready == nil {
 		t.Errorf("the next leader says that it is not ready: %v", build)
+	} else if build.Readiness != api.Build_READINESS_UNKNOWN {
+		t.Errorf("the next leader has heard from one store, and says: %v", build)
 	}
+
+	signalStores(syscall.SIGCONT)
+	supervisortest.Eventually(t, "it is ready again, with a copy in each of the three regions", func() bool {
+		build, err := admin.GetBuild(ctx, &api.GetBuildRequest{Build: build.Id})
+		return err == nil && build.Readiness == api.Build_READINESS_READY && len(build.Stores) == 3
+	})
 }

@@ -41,7 +41,7 @@ func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *a
 	}
 	var commit *api.Commit
 	if req.Commit != "" {
-		if commit, err = svc.FindCommit(req.Commit); err != nil {
+		if commit, err = svc.FindShownCommit(req.Commit); err != nil {
 			return 0, nil, err
 		}
 	}

@@ -1,8 +1,8 @@
 package state
 
 import (
+	"errors"
 	"slices"
-	"strings"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/judge"
@@ -89,13 +89,18 @@ func (svc *Service) FailsOnTopOfAFault() bool {
 	return !onTrial && !fault.Fixed && fault.RevertedBy == "" && !svc.RevertPending(fault.Commit)
 }
 
-// CommitBuiltAs takes the beginning of the id of a commit that was built in place of the branch's own, to leave others out. It returns
-// the commit of the branch for which that one stood in a rollout, or nil.
-func (svc *Service) CommitBuiltAs(prefix string) *api.Commit {
-	for _, r := range slices.Backward(svc.Rollouts) {
-		if len(prefix) >= minPrefix && strings.HasPrefix(r.Release.BuiltFrom, prefix) {
-			return svc.CommitByID(r.Release.Commit)
+// FindShownCommit is FindCommit for an id that people may have read in a report. If a rollout was built from a commit that leaves others
+// out, reports name that one. It then stands for the commit of the branch from which it was made.
+func (svc *Service) FindShownCommit(prefix string) (*api.Commit, error) {
+	found, err := svc.FindCommit(prefix)
+	if rejection, ok := errors.AsType[*Rejection](err); !ok || rejection.Kind != NotFound {
+		return found, err
+	}
+	search := search[*api.Commit]{what: "commit", prefix: prefix}
+	for _, r := range svc.Rollouts {
+		if tip := svc.CommitByID(r.Release.Commit); tip != nil && r.Release.BuiltFrom != "" {
+			search.consider(r.Release.BuiltFrom, tip)
 		}
 	}
-	return nil
+	return search.result()
 }

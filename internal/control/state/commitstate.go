@@ -119,6 +119,8 @@ func (svc *Service) stateOnHosts(c *api.Commit) *api.CommitState {
 		return inRollout(fleet.CommitLive, api.CommitState_REASON_SHIPPED_UNDER_DROPPED_COMMIT, svc.Stable().Rollout)
 	case carrier != nil:
 		return inRollout(fleet.CommitRollingOut, api.CommitState_REASON_IN_ROLLOUT, carrier.Id)
+	case stable.Has(c): // It had been queued again, and an operator has gone back to a release that has it.
+		return inRollout(fleet.CommitLive, api.CommitState_REASON_SHIPPED, svc.Stable().Rollout)
 	case stable.lostTipMayFollow(c):
 		return inRollout(fleet.CommitUnknown, api.CommitState_REASON_RELEASE_COMMIT_LOST, svc.Stable().Rollout)
 	case stable.mayBeMadeByHandFrom(c):

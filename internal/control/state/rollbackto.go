@@ -82,6 +82,9 @@ func (svc *Service) findKeptRelease(prefix string) (*api.Release, error) {
 	for _, r := range slices.Backward(svc.keptReleases()) {
 		search.consider(r.Build, r)
 		search.consider(r.Commit, r)
+		if r.BuiltFrom != "" {
+			search.consider(r.BuiltFrom, r)
+		}
 		for _, rollout := range svc.Rollouts { // Each stage has one.
 			if rollout.Release.Sequence == r.Sequence {
 				search.consider(rollout.Id, r)

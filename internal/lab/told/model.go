@@ -110,6 +110,8 @@ type Model struct {
 	frozenAt Moment
 	// awaitsKeep is set from a restore until `keep` has been confirmed.
 	awaitsKeep bool
+	// restored stays set.
+	restored bool
 }
 
 // New returns the model of a service that has yet to be created.

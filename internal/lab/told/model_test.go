@@ -99,6 +99,7 @@ func TestTheModelSeesEachKindOfWrong(t *testing.T) {
 		"dropped-commit-ships":     func(s *story) { s.ships("abx") },
 		"train-goes-back":          func(s *story) { s.ships("ac") },
 		"falsely-live":             func(s *story) { s.rests(says("c", "live", 0)) },
+		"falsely-unknown":          func(s *story) { s.rests(says("b", "unknown", 1)) },
 		"falsely-not-live":         func(s *story) { s.rests(says("b", "built", 1)) },
 		"wrong-target": func(s *story) {
 			s.withdraws("r2").confirms("first", &api.RollbackRequest{Key: "undo", Rollout: "r1"}, "r2")

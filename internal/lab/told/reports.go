@@ -49,7 +49,8 @@ func (m *Model) AtRest(v View, reports Reports, hosts []Host) {
 	}
 }
 
-// checkWhere requires that a commit is called live exactly if every host serves a tree that has it.
+// checkWhere requires that a commit is called live exactly if every host serves a tree that has it. It may be called unknown only
+// if nobody can know.
 func (m *Model) checkWhere(where *api.GetCommitResponse, hosts []Host) {
 	commit, serving := where.Commit.Id, 0
 	for _, h := range hosts {
@@ -63,6 +64,12 @@ func (m *Model) checkWhere(where *api.GetCommitResponse, hosts []Host) {
 	}
 	said := int(where.LiveHosts - where.LiveCanaryHosts)
 	switch everywhere, stands := serving == len(hosts), m.repository.Stands(commit); {
+	case where.Stage == "unknown" && m.servesLostCommit(hosts):
+		if stands && (serving < said || serving > said+int(where.UnknownHosts)) {
+			m.violate("where-miscounts", "it counts %d hosts with %s and perhaps %d more, and there are %d", said, commit, where.UnknownHosts, serving)
+		}
+	case where.Stage == "unknown":
+		m.violate("falsely-unknown", "`where` cannot say whether hosts serve %s, although the branch has the commits of all that they serve", commit)
 	case where.Stage == "live" && !everywhere:
 		m.violate("falsely-live", "`where` calls %s live, and %d of %d hosts serve it", commit, serving, len(hosts))
 	case where.Stage != "live" && everywhere && stands:
@@ -70,4 +77,11 @@ func (m *Model) checkWhere(where *api.GetCommitResponse, hosts []Host) {
 	case said != serving && stands:
 		m.violate("where-miscounts", "it counts %d hosts with %s, and there are %d", said, commit, serving)
 	}
+}
+
+// servesLostCommit reports whether a host serves a commit that a force push has dropped, and that a restore may have made the controllers forget.
+func (m *Model) servesLostCommit(hosts []Host) bool {
+	return m.restored && slices.ContainsFunc(hosts, func(h Host) bool {
+		return h.Serves.GetCommit() != "" && m.repository.Gone(h.Serves.Commit)
+	})
 }

@@ -10,7 +10,7 @@ import (
 // Restored says that the controllers have gone back to what they had at some moment. The manual says that all orders since are undone,
 // so the model stops relying on those. What hosts run stays, and so do the bars.
 func (m *Model) Restored(to Moment, after View) {
-	m.awaitsKeep, m.outline = true, outlineOf(after)
+	m.awaitsKeep, m.restored, m.outline = true, true, outlineOf(after)
 	clear(m.fates)
 	for _, r := range after.Rollouts {
 		m.fates[r.Id] = fateOf(r)

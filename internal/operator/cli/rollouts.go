@@ -58,7 +58,8 @@ func historyTable(rollouts []*api.Rollout) string {
 		if r.Ending != nil {
 			took = between(r.Accepted, r.Ending.Ended)
 		}
-		t.add(r.Id, r.Service, short(r.Release.GetBuild()), short(r.Release.GetCommit()), briefly(r.Accepted), r.OrderedBy, took,
+		built := cmp.Or(r.Release.GetBuiltFrom(), r.Release.GetCommit())
+		t.add(r.Id, r.Service, short(r.Release.GetBuild()), short(built), briefly(r.Accepted), r.OrderedBy, took,
 			describeRevision(r.Release), outcome(r))
 	}
 	return t.oneLineEach("`fleetwave show ROLLOUT`", "TOOK", "SETTINGS", "BY", "COMMIT")

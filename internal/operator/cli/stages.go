@@ -47,13 +47,14 @@ func describeApproved(r *api.Rollout, stages []*api.StageStatus) string {
 }
 
 func describeAtGate(stage *api.StageStatus, gate *api.GateStatus) string {
-	return fleet.DescribeDifference(describeBuild(gate.Build, gate.Commit), "new", gate.Build == stage.StableBuild, gate.ChangedSettings)
+	release := &api.Release{Build: gate.Build, Commit: gate.Commit, BuiltFrom: gate.BuiltFrom, Without: gate.Without}
+	return fleet.DescribeDifference(describeRelease(release), "new", gate.Build == stage.StableBuild, gate.ChangedSettings)
 }
 
 // addStages adds a row for each stage, and one for each release at its gate.
 func addStages(t *table, stages []*api.StageStatus) {
 	for _, stage := range stages {
-		text := fmt.Sprintf("%s on %s", count(stage.Hosts, "host"), describeBuild(stage.StableBuild, stage.StableCommit))
+		text := fmt.Sprintf("%s on %s", count(stage.Hosts, "host"), describeStable(stage))
 		if stage.Rollout != "" {
 			text += "; rollout " + stage.Rollout + " is running"
 		}
@@ -68,11 +69,11 @@ func addStages(t *table, stages []*api.StageStatus) {
 	}
 }
 
-func describeBuild(build, commit string) string {
-	if build == "" {
+func describeStable(stage *api.StageStatus) string {
+	if stage.StableBuild == "" {
 		return describeRelease(nil)
 	}
-	return describeRelease(&api.Release{Build: build, Commit: commit})
+	return describeRelease(&api.Release{Build: stage.StableBuild, Commit: stage.StableCommit, BuiltFrom: stage.StableBuiltFrom, Without: stage.StableWithout})
 }
 
 // addCommitStages adds a row for each stage that a commit has to go through.

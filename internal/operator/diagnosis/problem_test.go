@@ -3,6 +3,7 @@ package diagnosis
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -108,5 +109,19 @@ func TestALeaderThatHasJustLostItsMajorityIsNotSound(t *testing.T) {
 	problems := Diagnose(s, nil)
 	if !s.InElection(problems) || !slices.ContainsFunc(problems, func(p Problem) bool { return p.Grave }) {
 		t.Errorf("the problems are %+v", problems)
+	}
+}
+
+func TestOnlyAHostThatStillCountsIsToBeExcluded(t *testing.T) {
+	some := func(names ...string) *api.SomeHosts { return &api.SomeHosts{Count: uint32(len(names)), Names: names} }
+	for _, counted := range [][]string{nil, {"h2"}} {
+		problems := silentHosts([]*api.ServiceStatus{{
+			Service: "a", Excluded: some("h1"), Unreturned: some("h1"), Overdue: &api.OverdueHosts{Silent: 1, SilentNames: []string{"h1"}},
+			Health: &api.ServiceHealth{Hosts: 3, Silent: some(counted...)},
+		}})
+		p, advised := problems[0], counted != nil
+		if !slices.Equal(p.Hosts, counted) || strings.Contains(p.Next, "hosts exclude") != advised || (p.Order == "exclude") != advised {
+			t.Errorf("with %v silent and in the count, the problem is %+v", counted, p)
+		}
 	}
 }

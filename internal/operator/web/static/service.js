@@ -6,7 +6,7 @@ import {bytes, clock, count, duration, elapsed, number, percent, sentence, short
 import {missingCard, troubledCard} from './hosts.js';
 import {mapCard, phases, sizeOf, split} from './map.js';
 import {orderButton} from './orders.js';
-import {commitLink, commitLinks, link, over} from './place.js';
+import {builtCommit, commitLink, link, over} from './place.js';
 import {affecting, holdsUp, problemList, serviceState} from './problems.js';
 import {causes, changesNothing, inEarlyBake, lastUndone, onlyRotates, reachOfRollback, rolloutState, succeeded, toUndo, undoable} from './rollouts.js';
 
@@ -41,8 +41,7 @@ function missingDetail({unread, overdue, error}) {
 // runs is the verb for a rollout that has ended. A page about the past has none.
 const about = (r, runs) => [
   runs ? r.ending ? `${runs} build ` : 'Rolling out build ' : 'Build ', h('code', short(r.release.build)), r.stage && ` in ${r.stage}`,
-  ` · ${bytes(r.release.sizeBytes)}`, r.release.commit && [' · commit ', commitLink(r.release.commit)],
-  r.release.without.length > 0 && [', without ', commitLinks(r.release.without)], ` · ordered by ${r.orderedBy}`,
+  ` · ${bytes(r.release.sizeBytes)}`, r.release.commit && [' · commit ', builtCommit(r.release)], ` · ordered by ${r.orderedBy}`,
   r.previous && [' · ', differenceLink(r, 'What changed')]];
 
 const differenceLink = (r, label) => h('a', {href: over({from: r.previous.rollout, to: r.id})}, label);
@@ -159,16 +158,17 @@ function bytesCard(status) {
 
 function stagesCard(status, detail, now) {
   const {service, stages, rollout, health} = status, {history} = detail;
-  const release = (build, commit) => [h('code', build.slice(0, 8)), commit && [h('span.quiet', ' from '), commitLink(commit)]];
+  const release = r => [h('code', r.build.slice(0, 8)), r.commit && [h('span.quiet', ' from '), builtCommit(r)]];
+  const stable = stage => ({build: stage.stableBuild, commit: stage.stableCommit, builtFrom: stage.stableBuiltFrom, without: stage.stableWithout});
   const inForce = stage => history.find(r => r.stage === stage.name && succeeded(r) && !r.withdrawal && !onlyRotates(r) && r.release.build === stage.stableBuild);
   const atGate = (stage, gate) => h('div.gate',
-    h('span', release(gate.build, gate.commit), h('span.why', gate.waitingFor && `Waiting for ${gate.waitingFor}`,
+    h('span', release(gate), h('span.why', gate.waitingFor && `Waiting for ${gate.waitingFor}`,
       gate.soakEndsFleetMs > now.fleetMs && ` (${duration(gate.soakEndsFleetMs - now.fleetMs)} of soak left)`,
       gate.approvedBy && ` · approved by ${gate.approvedBy}`)),
     gate.needsApproval && !gate.approvedBy && orderButton('approve', {service, stage, gate}));
   return stages.length > 0 && card('Stages', null, h('ol.stages', {id: 'stages'}, stages.map(stage => h('li',
     h('h3', stage.name, stage.rollout && stage.rollout === rollout?.id && badge(rolloutState(rollout)), h('small', count(stage.hosts, 'host'))),
-    h('div.gate', h('span', stage.stableBuild ? [health?.returning ? 'Is to run ' : 'Runs ', release(stage.stableBuild, stage.stableCommit)] : 'Runs nothing yet'),
+    h('div.gate', h('span', stage.stableBuild ? [health?.returning ? 'Is to run ' : 'Runs ', release(stable(stage))] : 'Runs nothing yet'),
       !stage.rollout && inForce(stage) && orderButton('rollback', rollbackOf(inForce(stage), status, detail), {quiet: true})),
     stage.waiting.length > 0 && h('div.scroll', h('p.quiet', 'At its gate'), stage.waiting.map(gate => atGate(stage, gate)))))));
 }
@@ -189,7 +189,7 @@ function historyCard(history, shown) {
   return history.length > 0 && card('Rollouts', null, table(['Accepted', 'Build', 'Took', 'Ending', ''],
     history.map(r => r.id === shown?.id ? shown : r).map(r => [
       h('a', {href: link({service: r.service, rollout: r.id}), 'aria-current': r === shown && 'true'}, clock(r.accepted)),
-      [h('code', r.release.build.slice(0, 8)), h('span.why.quiet', r.release.commit && [commitLink(r.release.commit), ' '],
+      [h('code', r.release.build.slice(0, 8)), h('span.why.quiet', r.release.commit && [commitLink(r.release.builtFrom || r.release.commit), ' '],
         [r.stage, r.settingsOnly ? 'settings' : !r.chosenBecause && `by ${r.orderedBy}`].filter(Boolean).join(', '))],
       r.ending && duration(elapsed(r.accepted, r.ending.ended)), badge(rolloutState(r)), r.previous && differenceLink(r, 'Diff')])));
 }

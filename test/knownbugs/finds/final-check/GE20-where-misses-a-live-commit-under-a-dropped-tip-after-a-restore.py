@@ -1,5 +1,5 @@
 """After a backup, a commit ships with its fix, and a force push replaces the fix. After a restore and `keep`, `where` says that the first
-is not live. Every host serves it. The control has no restore."""
+is not live. Every host serves it, which nobody can know by then, so `where` should say that. The control has no restore."""
 from lib import *
 
 
@@ -13,8 +13,8 @@ def scenario():
         restore(lose_controllers())
     time.sleep(20)
     need(served() == ['3'] * 3, f'hosts serve {served()}')
-    show('where', broken)
-    return stage(broken) != 'live'
+    said = show('where', broken)[1]
+    return stage(broken) != 'live' and (CONTROL or stage(broken) != 'unknown' or 'perhaps on 3 more' not in said)
 
 
 main(scenario)
