@@ -3,8 +3,10 @@ package builder
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +17,8 @@ import (
 
 // controlLogBytes is how much of the end of a control's output goes into the build log.
 const controlLogBytes = 256 << 10
+
+var errCutShort = errors.New("the build has taken far longer than its control")
 
 // slots limits how many builds run at once. A trial's job has two builds, so the number of jobs does not.
 type slots chan struct{}
@@ -53,13 +57,34 @@ func (a attempt) makeOutputBeside(ctx context.Context, control attempt) (*artifa
 	}
 	var own, other outcome
 	both, together := errgroup.WithContext(ctx)
-	both.Go(func() error { return other.record(control.makeOutputInSlot(together)) })
-	both.Go(func() error { return own.record(a.makeOutput(together)) })
+	beside, cutShort := context.WithCancelCause(together)
+	defer cutShort(nil)
+	began := time.Now()
+	both.Go(func() error {
+		err := other.record(control.makeOutputInSlot(together))
+		if other.failure == "" && cap(a.slots) > 1 {
+			// A build that hangs here would be repeated alone in any case, so that need not wait for a whole timeout.
+			grace := time.AfterFunc(max(2*time.Since(began), a.timeout()/10), func() { cutShort(errCutShort) })
+			context.AfterFunc(beside, func() { grace.Stop() })
+		}
+		return err
+	})
+	hungTwice := false
+	both.Go(func() error {
+		output, err := a.makeOutput(beside)
+		if err != nil && context.Cause(beside) == errCutShort {
+			fmt.Fprintln(a.log, "\nfleetwave: it has taken far longer than the build beside it, and is built again alone")
+			alone := time.Now()
+			output, err = a.makeOutput(together)
+			hungTwice = time.Since(alone) >= a.timeout()
+		}
+		return own.record(output, err)
+	})
 	err := both.Wait()
 
 	// Two builds can get in each other's way, as when their tests open the same port. So one that fails beside a success is repeated alone.
 	switch {
-	case err != nil || cap(a.slots) == 1:
+	case err != nil || cap(a.slots) == 1 || hungTwice:
 	case own.failure != "" && other.failure == "":
 		fmt.Fprintln(a.log, "\nfleetwave: it has failed beside another build, and is built again alone")
 		err = own.record(a.makeOutput(ctx))

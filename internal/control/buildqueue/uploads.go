@@ -39,6 +39,9 @@ type uploads struct {
 
 // MustWaitToUpload reports whether a builder that has built a job should let other uploads go first.
 func (q *Queue) MustWaitToUpload(at *api.Stamp, service, job string) bool {
+	if claim := q.claims[claimKey{service, job}]; claim != nil {
+		claim.isUploading = true
+	}
 	svc, err := q.state.Service(service)
 	if err != nil || len(svc.CanaryGroups) == 0 {
 		return false

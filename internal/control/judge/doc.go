@@ -4,7 +4,7 @@
 // Every waiting commit is built on those before it, less the ones that are left out. These trees are the line (line.go).
 //
 //   - A commit whose tree fails, where the tree before it does not, is a suspect. Later trees are built without it at once, and
-//     without whatever needs it.
+//     without whatever needs it. firstcommit.go has the rule for a commit with no tree before it.
 //   - A round builds two trees anew, one with the suspect and one without, and gives each a whole bake (rounds.go). The suspect
 //     loses if it alone fails. If both fail, nothing is learnt.
 //   - After one loss it is held, and the trees without it may ship. Passing frees it (trial.go).

@@ -28,6 +28,8 @@ type Branch struct {
 	HasCanaries        bool
 	// BuiltElsewhere means that a team's own CI makes the builds, so none can be asked for.
 	BuiltElsewhere bool
+	// NothingIsLive means that the service has no stable release, so that no commit can be running without the judge's knowledge.
+	NothingIsLive bool
 	// Outage means that programs which have passed before are failing, so that a failure says nothing about a commit.
 	Outage bool
 
@@ -87,6 +89,11 @@ func (e Evidence) FirstFailure() *api.Stamp {
 		return e.Canaries.Failures[0].Ended
 	}
 	return nil
+}
+
+// WasOverdue reports whether any tree of the commit has been stopped for taking too long.
+func (e *Entry) WasOverdue() bool {
+	return slices.ContainsFunc(e.Results, (*api.BuildResult).GetOverdue)
 }
 
 // MaxCancelledRuns is how often one build is tried without a result, before the canaries are taken to have nothing to say about it.

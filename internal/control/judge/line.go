@@ -17,11 +17,14 @@ type Review struct {
 
 // Judge reviews a branch. It changes nothing that it is given.
 func Judge(b *Branch) Review {
-	w := newWalk(b, math.MaxUint64)
+	w := newWalk(b, math.MaxUint64, b.NothingIsLive && !b.BuiltElsewhere)
+	if w.maySuspectFirst && w.suspectsFirstInVain() {
+		w = newWalk(b, math.MaxUint64, false)
+	}
 	head := w.line.Head()
 	if slices.ContainsFunc(w.out, func(e *Entry) bool { return e.returnsAt > head.seq() }) && !w.restsOnItsRun(head) {
 		// The commit with which another was to return has been left out itself. On a quiet branch no later one would come.
-		w = newWalk(b, head.seq())
+		w = newWalk(b, head.seq(), w.maySuspectFirst)
 	}
 	for _, e := range w.line {
 		if e.OnTrial {
@@ -56,6 +59,8 @@ type walk struct {
 	// lastReturn is the latest position at which a commit that has been freed may return.
 	lastReturn uint64
 	partial    []partialRevert
+	// maySuspectFirst means that a commit with no tree before it can be a suspect.
+	maySuspectFirst bool
 
 	line Line
 	// out has the commits that the next tree lacks, oldest first. Those that await their revert's position have no Hold.
@@ -67,8 +72,8 @@ type walk struct {
 	clearedMs int64
 }
 
-func newWalk(b *Branch, lastReturn uint64) *walk {
-	w := &walk{Branch: b, lastReturn: lastReturn, partial: b.partialReverts()}
+func newWalk(b *Branch, lastReturn uint64, maySuspectFirst bool) *walk {
+	w := &walk{Branch: b, lastReturn: lastReturn, partial: b.partialReverts(), maySuspectFirst: maySuspectFirst}
 	for _, c := range b.Commits {
 		if b.Live(c) {
 			w.tip = c.Seq
@@ -172,7 +177,9 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 		w.step(c, later)
 		return
 	}
-	e.OnTrial = e.OnTrial || len(needed)+len(e.RevertedNeeds) == 0 && (w.beginsAFault(e) || guard == unguarded && w.beginsALateFault(e, later))
+	if !e.OnTrial && len(needed)+len(e.RevertedNeeds) == 0 {
+		e.OnTrial = w.beginsAFault(e) || guard == unguarded && (w.beginsALateFault(e, later) || w.beginsTheBranchBadly(e, later))
+	}
 	returnsAt := min(c.Trial.GetReturnsAt(), w.lastReturn)
 	switch {
 	case guard == api.Hold_GUARD_LIVE:

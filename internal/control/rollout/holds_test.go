@@ -39,8 +39,10 @@ func (t tree) hasBad() bool {
 
 func newWorld(t *testing.T) *world { return newWorldOf(t, 6) }
 
-func newWorldOf(t *testing.T, canaries int) *world {
-	w := &world{rig: newCanaryRig(t, canaries, 2), merged: []string{"base"}, trees: map[string]tree{statetest.BuildID("base"): {"base"}}, watch: func() {}}
+func newWorldOf(t *testing.T, canaries int) *world { return worldOn(newCanaryRig(t, canaries, 2)) }
+
+func worldOn(r *rig) *world {
+	w := &world{rig: r, merged: []string{"base"}, trees: map[string]tree{statetest.BuildID("base"): {"base"}}, watch: func() {}}
 	w.applyChange(func(s *api.Service) {
 		s.Source.OnCulprit, s.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, 10
 	})
@@ -85,10 +87,17 @@ func (w *world) treeAt(commit string, without []*api.Change) (t tree) {
 }
 
 func (w *world) build() {
-	job := w.leader.Claim(w.Stamp(), "builder-a")
-	if job == nil {
-		return
+	if job := w.leader.Claim(w.Stamp(), "builder-a"); job != nil {
+		w.finish("builder-a", job)
 	}
+}
+
+// conflicts reports whether git cannot make a job's tree.
+func (w *world) conflicts(job *api.ClaimCommitResponse) bool {
+	return slices.Contains(job.Tree.Without, w.needs[job.Tree.Commit])
+}
+
+func (w *world) finish(builder string, job *api.ClaimCommitResponse) {
 	make := func(t tree) (build, failure string) {
 		if w.failsToBuild(t) {
 			return "", "exit status 1"
@@ -98,12 +107,12 @@ func (w *world) build() {
 		return build, ""
 	}
 	done, wanted := &api.FinishCommitRequest{TookMs: w.buildTookMs}, w.treeAt(job.Tree.Commit, job.LeaveOut)
-	if needed := w.needs[job.Tree.Commit]; needed != "" && slices.Contains(job.Tree.Without, needed) {
-		done.Conflicts, done.ConflictsWith = true, []string{needed}
+	if w.conflicts(job) {
+		done.Conflicts, done.ConflictsWith = true, []string{w.needs[job.Tree.Commit]}
 	} else if done.Build, done.Failure = make(wanted); job.Control != "" {
 		done.ControlBuild, done.ControlFailure = make(w.treeAt(job.Control, job.ControlLeaveOut))
 	}
-	w.FinishJob("builder-a", job, done)
+	w.FinishJob(builder, job, done)
 }
 
 func (w *world) revert() {

@@ -196,12 +196,28 @@ func (s *State) endIdleRounds(svc *Service) (ended bool) {
 			return dropped || side.Result == api.CanaryRun_RESULT_UNSPECIFIED && round.Built != nil && (unusable || !svc.hasCanaries())
 		}
 		outage := round.OnHosts && svc.Incident(api.Incident_KIND_PROGRAMS) != nil
-		if !e.OnTrial || outage || round.Settings != svc.nextDigest || isGone(round.Suspect) || isGone(round.Control) {
+		if !e.OnTrial || outage || round.Settings != svc.nextDigest || isGone(round.Suspect) || isGone(round.Control) || svc.lacksLikelyFix(e) {
 			s.endRound(svc, e.Commit, api.Round_OUTCOME_VOID)
 			ended = true
 		}
 	}
 	return ended
+}
+
+// roundsThatGiveWay bounds the rounds that lacksLikelyFix can end, so that a stream of dependants cannot put a hold off for ever.
+const roundsThatGiveWay = 3
+
+// lacksLikelyFix reports whether an open round may hang until its timeout, although a commit that needs the suspect has come since it
+// began. Such a commit is often the fix, and is tried only in a round.
+func (svc *Service) lacksLikelyFix(e *judge.Entry) bool {
+	round := e.Trial.Open
+	if round.Built != nil || round.Whole || round.Companion != "" || round.Number > roundsThatGiveWay || !e.Out || !e.WasOverdue() {
+		return false
+	}
+	return slices.ContainsFunc(svc.line, func(later *judge.Entry) bool {
+		needsOnlyIt := later.HoldReason() == api.Hold_REASON_NEEDS && slices.Equal(later.Hold.Needs, []string{e.Id})
+		return needsOnlyIt && !slices.Contains(round.Dependants, later.Id)
+	})
 }
 
 // noteBuildsWork takes a builder's report that shows that something can be built.

@@ -1,0 +1,50 @@
+package rollout_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// newWorldWithNothingLive has a branch whose history Fleetwave has not seen.
+func newWorldWithNothingLive(t *testing.T) *world {
+	t.Parallel()
+	canaries := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"h1", "h2", "h3", "h4", "h5", "h6"}}}}
+	return worldOn(newRig(t, 9, &api.Policy{BakeMs: canaryBake.Milliseconds(), Canary: &api.Canaries{Hosts: canaries, GroupSize: 2}}))
+}
+
+func TestABadFirstCommitIsHeld(t *testing.T) {
+	for name, c := range map[string]struct {
+		merged, live string
+		needs        map[string]string
+		fails        func(tree) bool
+	}{
+		"the next are sound":  {merged: "bad a b", live: "a b"},
+		"the next is bad too": {merged: "bad1 bad2 a b", live: "a b"},
+		"the next needs it":   {merged: "bad a b", live: "b", needs: map[string]string{"a": "bad"}},
+		"the next is its fix": {merged: "bad fix", live: "bad fix", fails: func(t tree) bool { return t.hasBad() && !t.has("fix") }},
+		"the fault is older":  {merged: "a b c d e f fix", live: "a b c d e f fix", fails: func(t tree) bool { return !t.has("fix") }},
+		"nothing works without it": {
+			merged: "first a fix", live: "first a fix", needs: map[string]string{"fix": "first"},
+			fails: func(t tree) bool { return !t.has("first") || !t.has("fix") },
+		},
+	} {
+		for _, atBuild := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", at the build: ", atBuild), func(t *testing.T) {
+				w, fails := newWorldWithNothingLive(t), tree.hasBad
+				if w.needs = c.needs; c.fails != nil {
+					fails = c.fails
+				}
+				w.failsWhen(func(t tree) bool { return !atBuild && fails(t) })
+				w.failsToBuild = func(t tree) bool { return atBuild && fails(t) }
+				w.mergeEvery(40*time.Second, c.merged)
+				w.runUntil("a stable release", func() bool { return w.Svc().Stable() != nil })
+				if w.wantLive(c.live, 3*time.Minute); len(w.reverted) > 0 && c.fails != nil {
+					t.Errorf("%v have been reverted", w.reverted)
+				}
+			})
+		}
+	}
+}
