@@ -1915,7 +1915,9 @@ type RegisterBuildRequest struct {
 	// Deprecated: Marked as deprecated in control.proto.
 	Unproven bool `protobuf:"varint,9,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// Set by a builder: what the build was made from.
-	Tree          *Tree `protobuf:"bytes,8600,opt,name=tree,proto3" json:"tree,omitempty"`
+	Tree *Tree `protobuf:"bytes,8600,opt,name=tree,proto3" json:"tree,omitempty"`
+	// The caller has given up uploading the build, and will order no rollout of it.
+	GivenUp       bool `protobuf:"varint,8200,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2012,6 +2014,13 @@ func (x *RegisterBuildRequest) GetTree() *Tree {
 		return x.Tree
 	}
 	return nil
+}
+
+func (x *RegisterBuildRequest) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
+	}
+	return false
 }
 
 type RegisterBuildResponse struct {
@@ -8843,7 +8852,7 @@ const file_control_proto_rawDesc = "" +
 	"dueSecrets\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
-	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\x8c\x02\n" +
+	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\xa8\x02\n" +
 	"\x14RegisterBuildRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
@@ -8854,7 +8863,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05bases\x18\x06 \x03(\tR\x05bases\x12\x14\n" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12\x1e\n" +
 	"\bunproven\x18\t \x01(\bB\x02\x18\x01R\bunproven\x12'\n" +
-	"\x04tree\x18\x98C \x01(\v2\x12.fleetwave.v1.TreeR\x04tree\"\x86\x01\n" +
+	"\x04tree\x18\x98C \x01(\v2\x12.fleetwave.v1.TreeR\x04tree\x12\x1a\n" +
+	"\bgiven_up\x18\x88@ \x01(\bR\agivenUp\"\x86\x01\n" +
 	"\x15RegisterBuildResponse\x12-\n" +
 	"\tsignature\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +
 	"\x06stores\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\x06stores\x12\x12\n" +

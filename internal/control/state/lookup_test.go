@@ -162,6 +162,10 @@ func TestARollbackDuringAnUploadMustNameItsRollout(t *testing.T) {
 	l.Time += time.Millisecond
 	wantSound("once the uploader has gone")
 
+	interrupted := &api.RegisterBuildRequest{Build: l.Register("interrupted"), GivenUp: true}
+	l.Must(&api.Command{Kind: &api.Command_RegisterBuild{RegisterBuild: interrupted}})
+	wantSound("once the uploader has given up")
+
 	l.Register("refused")
 	l.Must(freezing())
 	ship := Start("refused")
