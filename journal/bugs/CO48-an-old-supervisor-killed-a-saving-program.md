@@ -10,4 +10,4 @@
 
 **Cost.** The first such switch after an upgrade can take that much longer, and a kill breaks the connections in the old proxy.
 
-**Test.** `TestAnEarlierSupervisorIsReplacedBeforeItStopsAProgramWithData` in internal/host/reconcile.
+**Since then** this code and its test have gone, with the support for supervisors before 0.4.0. See [an upgrade has an end](../an-upgrade-has-an-end.md).

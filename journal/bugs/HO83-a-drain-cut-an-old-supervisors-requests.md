@@ -10,4 +10,4 @@
 
 **Cost.** Such a drain can take two minutes longer.
 
-**Test.** `TestADrainAsksAnOlderSupervisorToHandOverBeforeItKillsThat` in internal/host/supervisor.
+**Since then** this code and its test have gone, with the support for supervisors before 0.4.0. See [an upgrade has an end](../an-upgrade-has-an-end.md).

@@ -10,4 +10,4 @@
 
 **Cost.** With a longer drain and a client that stays, the requests of that moment still break.
 
-**Test.** `TestAnOlderSupervisorHasAWholeDrainBeforeItIsKilled` in internal/host/supervisor.
+**Since then** this code and its test have gone, with the support for supervisors before 0.4.0. See [an upgrade has an end](../an-upgrade-has-an-end.md).

@@ -11,7 +11,7 @@ import (
 
 // A program with data is killed only after a drain that its service's file states. Otherwise it becomes overdue, and the host waits for it.
 
-// A sentDrain is an order that is not to be repeated, even if a supervisor of an earlier version has ignored it.
+// A sentDrain is an order that is not to be repeated.
 type sentDrain struct {
 	ms, adoptedNs int64
 	stated        bool
@@ -96,30 +96,6 @@ func (ps *programs) overdueTrouble() string {
 	return fmt.Sprintf("waiting for %s (process %d) to exit: it has data, and run.drain sets no limit", name(p.Release), p.Pid)
 }
 
-// A handOver is the last request that an earlier version's supervisor give way.
-type handOver struct {
-	program uint64 // the one that was serving
-	giveUp  time.Duration
-}
-
-// awaitsNewSupervisor has a supervisor replaced that could kill the serving program while it saves, and reports whether that is still to be
-// waited for. The wait ends, since a supervisor whose program would not outlive it is never replaced.
-func (m *Machine) awaitsNewSupervisor() bool {
-	p := m.serving()
-	if p == nil || !m.KeepsFolders || m.supervisor.WaitsForData {
-		return false
-	}
-	// The home is looked into only before a start.
-	if run := p.Release.GetRun(); !m.keepsData(p.Release) && (!fleet.HasHome(run) || m.want != nil) {
-		return false
-	}
-	if m.handOver.program != p.Id {
-		m.handOver = handOver{p.Id, m.now + fleet.UrgentHandOver(p.Release.GetRun()) + fleet.SupervisorKillAfter}
-		m.order("replace the supervisor: it could kill "+name(p.Release)+" while that saves", &api.SupervisorOrder{Order: &api.SupervisorOrder_HandOver{}})
-	}
-	return !m.reached(m.handOver.giveUp)
-}
-
 // awaitsRoom reports whether a candidate must wait for old programs to exit. The supervisor would refuse it, and that would count as a failure.
 func (m *Machine) awaitsRoom(r *api.Release) bool {
 	draining := 0
@@ -128,5 +104,5 @@ func (m *Machine) awaitsRoom(r *api.Release) bool {
 			draining++
 		}
 	}
-	return r != nil && m.supervisor.GetWaitsForData() && draining > fleet.MaxDraining(r.Run) && !includes(m.good(), r)
+	return r != nil && draining > fleet.MaxDraining(r.Run) && !includes(m.good(), r)
 }

@@ -4,40 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
-
-func TestAnEarlierSupervisorIsReplacedBeforeItStopsAProgramWithData(t *testing.T) {
-	for _, replaced := range []bool{true, false} {
-		w := newWorld(t)
-		w.play("holds A@; goal 1 stable=A@; disk slow; goal 2 deleted")
-		w.m.KeepsFolders, w.m.memory.FormerHome = true, &api.FormerHome{Unseen: true}
-		w.m.Saved(w.now, nil)
-		orders := func(after time.Duration) (stops, handsOver bool) {
-			w.supervisor.Done = w.m.orders
-			w.m.Supervisor(w.supervisor)
-			actions, _ := w.m.Step(w.now + after)
-			for a := range slices.Values(actions) {
-				_, asks := a.Order.GetOrder().(*api.SupervisorOrder_HandOver)
-				stops, handsOver = stops || a.Order.GetStop() != 0, handsOver || asks
-			}
-			return stops, handsOver
-		}
-		if stops, handsOver := orders(0); stops || !handsOver {
-			t.Fatalf("it stops the program: %v; it replaces the supervisor: %v", stops, handsOver)
-		}
-		later := time.Minute
-		if replaced {
-			w.supervisor.WaitsForData, later = true, 0
-		}
-		if stops, _ := orders(later); !stops {
-			t.Errorf("it does not stop the program after %v", later)
-		}
-	}
-}
 
 func TestTheSupervisorIsToldOfItsCandidatesSuccess(t *testing.T) {
 	w := newWorld(t)
@@ -46,7 +16,7 @@ func TestTheSupervisorIsToldOfItsCandidatesSuccess(t *testing.T) {
 		if succeeded {
 			w.play("goal 3 stable=B")
 		}
-		w.program("B").Candidate, w.supervisor.WaitsForData = true, true
+		w.program("B").Candidate = true
 		w.m.Supervisor(w.supervisor)
 		actions, _ := w.m.Step(w.now)
 		if told := slices.ContainsFunc(actions, func(a Action) bool { return a.Order.GetAccept() != 0 }); told != succeeded {
@@ -95,7 +65,6 @@ func TestADrainThatWasNeverRolledOutDoesNotCountAtALaterDeletion(t *testing.T) {
 
 func TestACandidateWaitsForRoomWithoutFailing(t *testing.T) {
 	w := newWorld(t)
-	w.supervisor.WaitsForData = true
 	w.play("holds A B C D E F; drains slowly; goal 1 stable=A; goal 2 stable=B; goal 3 stable=C; goal 4 stable=D; goal 5 stable=E")
 	if done := w.play("goal 6 stable=E candidate=F wave"); strings.Contains(done, "start build F") {
 		t.Errorf("with four programs draining:\n%s", done)

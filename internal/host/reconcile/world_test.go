@@ -134,7 +134,7 @@ func (w *world) do(words []string) {
 	case "withdrawing": // RELEASE, which controllers that are revoking name too
 		w.set[verb] = args[0]
 	case "home": // empty | used. From the next restart on, the agent keeps folders, and what it finds is as version 0.4.0 left it.
-		w.set[verb], w.supervisor.WaitsForData = args[0], true
+		w.set[verb] = args[0]
 	case "drains": // slowly | quickly. A program that drains slowly is listed until it exits.
 		w.set[verb] = args[0]
 	case "exit":

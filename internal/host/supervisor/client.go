@@ -252,10 +252,6 @@ func (c *Client) exchange(ctx context.Context, conn *net.UnixConn, first *api.Su
 		}
 		select {
 		case order = <-c.orders:
-			if _, urgent := order.Order.(*api.SupervisorOrder_HandOver); urgent {
-				order = &api.SupervisorOrder{Number: order.Number, Order: &api.SupervisorOrder_HandOver{HandOver: Origin}}
-				go c.forceHandOver(ctx, ended)
-			}
 		case <-ping:
 			order = &api.SupervisorOrder{Number: c.sent}
 		case <-heard.handOver:
@@ -407,7 +403,7 @@ func Stop(ctx context.Context, dir string) error {
 			}
 			return err
 		} else if err == nil {
-			err = orderExit(ctx, conn, dir)
+			err = orderExit(ctx, conn)
 		}
 		if !wait.Sleep(ctx, redialPause) {
 			return fmt.Errorf("the supervisor in %s has not stopped: %w", dir, errors.Join(err, ctx.Err()))
@@ -415,12 +411,9 @@ func Stop(ctx context.Context, dir string) error {
 	}
 }
 
-func orderExit(ctx context.Context, conn *net.UnixConn, dir string) error {
+func orderExit(ctx context.Context, conn *net.UnixConn) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if mayKillWhileSaving(conn, dir) && outlivesItsSupervisor(dir) && replaceNow(conn, dir) {
-		return nil // The caller then finds its successor, or drains the program itself.
-	}
 	if _, err := protodelim.MarshalTo(conn, &api.SupervisorOrder{Order: &api.SupervisorOrder_Exit{Exit: true}}); err != nil {
 		return err
 	}

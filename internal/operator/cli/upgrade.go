@@ -73,7 +73,7 @@ func (a *app) upgradeCommand() *cobra.Command {
 	c.Flags().DurationVar(&bake, "bake", upgradeBake, "how long the new agents of each wave must stay healthy")
 	c.Flags().BoolVar(&request.DespiteFreeze, "despite-freeze", false, "go ahead although upgrades are frozen, as they are after a rollback")
 	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once the stores have the binaries, without waiting for the rollout to end")
-	c.Flags().BoolVar(&finish, "finish", false, "end the upgrade, once every machine has the new package: earlier nodes and commands are then refused")
+	c.Flags().BoolVar(&finish, "finish", false, "end the upgrade, once every machine has the new package: earlier nodes and commands are then refused for good")
 	for _, flag := range []string{"waves", "bake", "despite-freeze", "detach"} {
 		c.MarkFlagsMutuallyExclusive("finish", flag)
 	}
