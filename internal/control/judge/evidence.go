@@ -28,8 +28,8 @@ type Branch struct {
 	HasCanaries        bool
 	// BuiltElsewhere means that a team's own CI makes the builds, so none can be asked for.
 	BuiltElsewhere bool
-	// NothingIsLive means that the service has no stable release, so that no commit can be running without the judge's knowledge.
-	NothingIsLive bool
+	// NoCommitIsLive means that the stable release names no commit, or that there is none.
+	NoCommitIsLive bool
 	// Outage means that programs which have passed before are failing, so that a failure says nothing about a commit.
 	Outage bool
 

@@ -17,7 +17,7 @@ type Review struct {
 
 // Judge reviews a branch. It changes nothing that it is given.
 func Judge(b *Branch) Review {
-	w := newWalk(b, math.MaxUint64, b.NothingIsLive && !b.BuiltElsewhere)
+	w := newWalk(b, math.MaxUint64, b.NoCommitIsLive && !b.BuiltElsewhere)
 	if w.maySuspectFirst && w.suspectsFirstInVain() {
 		w = newWalk(b, math.MaxUint64, false)
 	}

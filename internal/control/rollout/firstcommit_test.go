@@ -48,3 +48,10 @@ func TestABadFirstCommitIsHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestABadFirstCommitIsHeldAfterABuildThatWasShippedByHand(t *testing.T) {
+	w := newWorldWithNothingLive(t)
+	wantSuccess(t, w.ending(w.ship("base")))
+	w.mergeEvery(40*time.Second, "bad a b")
+	w.wantInTheEnd("a b", "bad")
+}
