@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,11 +17,12 @@ import (
 
 // A Query is what Prometheus's own parser shows about a comparison.
 type Query struct {
-	// LooksBack is how far into the past it sees, besides $window.
+	// LooksBack is how far into the past it sees, besides $window and the ranges that ShortenRanges can shorten.
 	LooksBack time.Duration
 	// Unreadable says why it may see further than that. It is empty if it cannot, or if the file states looks_back.
 	Unreadable string
-	UsesWindow bool
+	// UsesWindow means that it has $window, and Shortens that it has a range that can be shortened.
+	UsesWindow, Shortens bool
 	// ByHosts means that it selects the hosts that it is about. OnlyByBuild means that all of its series are labelled with the build.
 	ByHosts, OnlyByBuild bool
 	// Series are those that it selects by either variable.
@@ -34,8 +36,10 @@ type Query struct {
 type Series struct {
 	// Selector has the query's variables in it.
 	Selector string
-	// InWindow means that all samples of $window are read. Otherwise it is the latest, however old that is.
+	// InWindow means that all samples of $window are read, and Range is a fixed range that can be shortened. With neither, the
+	// latest sample is read, however old that is.
 	InWindow bool
+	Range    time.Duration
 	// NeedsTwoSamples is true under a function such as rate.
 	NeedsTwoSamples bool
 }
@@ -52,6 +56,33 @@ var (
 	// computedName matches a name with a colon, which Prometheus reserves for recording rules, or one with a duration, as in errors_rate30m.
 	computedName = regexp.MustCompile(`:|(?:[a-z]{3}|_)\d+[smhdw](?:_|$)`)
 )
+
+// keepsItsScale has the functions whose result has the same unit over any range. A sum, a count or an increase over a shorter one is smaller.
+var keepsItsScale = []string{
+	"rate", "irate", "deriv", "idelta", "avg_over_time", "min_over_time", "max_over_time", "quantile_over_time", "last_over_time",
+	"stddev_over_time", "stdvar_over_time", "mad_over_time",
+}
+
+// ShortenRanges returns a query, whose variables have been filled in, with no range longer than the given one where that keeps its meaning.
+func ShortenRanges(text string, to time.Duration) string {
+	expr, err := promQL.ParseExpr(text)
+	if err != nil {
+		return text
+	}
+	changed := false
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		if selector, ok := node.(*parser.VectorSelector); ok {
+			if s := readSpan(selector, path); s.canBeShortened() && s.ofSelector > to {
+				path[len(path)-1].(*parser.MatrixSelector).Range, changed = to, true
+			}
+		}
+		return nil
+	})
+	if !changed {
+		return text
+	}
+	return expr.String()
+}
 
 // ReadQuery also takes a command, which shows nothing, and a query in another dialect.
 func ReadQuery(c *api.Comparison) Query {
@@ -118,6 +149,10 @@ func readSpan(selector *parser.VectorSelector, path []parser.Node) (s span) {
 	return s
 }
 
+func (s span) canBeShortened() bool {
+	return s.ofSelector > 0 && s.ofSelector != windowMark && !s.inSubquery && s.offsets == 0 && s.unreadable == "" && slices.Contains(keepsItsScale, s.function)
+}
+
 func (s *span) widen(by time.Duration, computed *parser.DurationExpr) {
 	if computed != nil {
 		s.unreadable = "it computes a range"
@@ -135,7 +170,10 @@ func (s *span) shift(by time.Duration, computed *parser.DurationExpr, at *int64)
 }
 
 func (q *Query) addSelector(selector *parser.VectorSelector, s span, countOffsets bool) {
-	byHosts, byBuild := false, false
+	byHosts, byBuild, shortened := false, false, time.Duration(0)
+	if s.canBeShortened() {
+		q.Shortens, shortened, s.ranges = true, s.ofSelector, 0
+	}
 	for _, m := range selector.LabelMatchers {
 		if m.Name == model.MetricNameLabel && computedName.MatchString(m.Value) {
 			s.unreadable = m.Value + " may come from a recording rule"
@@ -152,12 +190,13 @@ func (q *Query) addSelector(selector *parser.VectorSelector, s span, countOffset
 	q.Unreadable = cmp.Or(q.Unreadable, s.unreadable)
 	q.ByHosts, q.OnlyByBuild = q.ByHosts || byHosts, q.OnlyByBuild && byBuild
 
-	// A fixed range is simply waited out.
+	// Any other fixed range is simply waited out.
 	inWindow := s.ofSelector == windowMark
-	if (byHosts || byBuild) && s.offsets == 0 && selector.Timestamp == nil && (inWindow || s.ofSelector == 0) {
+	if (byHosts || byBuild) && s.offsets == 0 && selector.Timestamp == nil && (inWindow || shortened > 0 || s.ofSelector == 0) {
 		plain := &parser.VectorSelector{Name: selector.Name, LabelMatchers: selector.LabelMatchers}
 		q.Series = append(q.Series, Series{
-			Selector: unmark.Replace(plain.String()), InWindow: inWindow, NeedsTwoSamples: inWindow && !strings.HasSuffix(s.function, "_over_time"),
+			Selector: unmark.Replace(plain.String()), InWindow: inWindow, Range: shortened,
+			NeedsTwoSamples: s.ofSelector > 0 && !strings.HasSuffix(s.function, "_over_time"),
 		})
 	}
 }
@@ -185,7 +224,7 @@ func checkEvidence(entry string, c *api.Comparison, policy *api.Policy) error {
 			"say how far it sees into the past besides the bake so far, as in 0s or 5m", entry, c.Name, q.Unreadable)
 	case q.LooksBack > most:
 		return fmt.Errorf("%s looks back for %v, which each wave must wait out, and rollout.deadline has room for %v: "+
-			"use $window, a shorter range or fewer waves", entry, q.LooksBack, most)
+			"use $window or rate, a shorter range or fewer waves", entry, q.LooksBack, most)
 	}
 	return nil
 }

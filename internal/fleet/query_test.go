@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,15 +13,15 @@ import (
 
 func TestHowFarAQueryLooksBack(t *testing.T) {
 	for query, want := range map[string]time.Duration{
-		`errors{host=~"$hosts"}`:                                   0,
-		`rate(errors{host=~"$hosts"}[$window])`:                    0,
-		`rate(a{h=~"$hosts"}[1m30s]) / rate(b{h=~"$hosts"}[ 5m ])`: 5 * time.Minute,
-		`max_over_time(rate(a{h=~"$hosts"}[5m])[10m:30s])`:         15 * time.Minute,
-		`max_over_time(rate(a{h=~"$hosts"}[5m])[${window}:])`:      5 * time.Minute,
-		`rate(a{h=~"$hosts"}[$window] offset 1m)`:                  time.Minute,
-		`histogram_count(rate(a{h=~"$hosts"}[120]))`:               2 * time.Minute,
-		`a{h=~"$hosts:80", slo="job:days_30d[1h]"} # or b[1h]`:     0,
-		`http_5xx_total{h=~"$hosts"} / k8s_pods`:                   0,
+		`errors{host=~"$hosts"}`:                                    0,
+		`rate(errors{host=~"$hosts"}[$window])`:                     0,
+		`rate(a{h=~"$hosts"}[1h]) / increase(b{h=~"$hosts"}[ 5m ])`: 5 * time.Minute,
+		`max_over_time(rate(a{h=~"$hosts"}[5m])[10m:30s])`:          15 * time.Minute,
+		`max_over_time(rate(a{h=~"$hosts"}[5m])[${window}:])`:       5 * time.Minute,
+		`rate(a{h=~"$hosts"}[$window] offset 1m)`:                   time.Minute,
+		`histogram_count(increase(a{h=~"$hosts"}[120]))`:            2 * time.Minute,
+		`a{h=~"$hosts:80", slo="job:days_30d[1h]"} # or b[1h]`:      0,
+		`http_5xx_total{h=~"$hosts"} / k8s_pods`:                    0,
 	} {
 		if got := ReadQuery(&api.Comparison{Query: query}); got.LooksBack != want || got.Unreadable != "" || !got.ByHosts {
 			t.Errorf("%s gave %+v", query, got)
@@ -30,7 +31,7 @@ func TestHowFarAQueryLooksBack(t *testing.T) {
 
 func TestAStatedLookBackCannotHideARange(t *testing.T) {
 	for query, want := range map[string]time.Duration{
-		`rate(a{h=~"$hosts"}[5m])`: 5 * time.Minute,
+		`increase(a{h=~"$hosts"}[5m])`:                                            5 * time.Minute,
 		`rate(a{h=~"$hosts"}[$window]) / rate(a{h=~"$hosts"}[$window] offset 1w)`: time.Minute,
 	} {
 		if got := ReadQuery(&api.Comparison{Query: query, LooksBackMs: new(int64(60_000))}); got.LooksBack != want {
@@ -43,7 +44,10 @@ func TestTheSeriesWhoseAgeMatters(t *testing.T) {
 	got := ReadQuery(&api.Comparison{
 		Query: `rate(a{h=~"$hosts:80"}[$window]) + max_over_time(b{v="$build"}[$window]) + c{h=~'$hosts'} + rate(d{h=~"$hosts"}[5m]) + e`,
 	})
-	want := []Series{{`a{h=~"${hosts}:80"}`, true, true}, {`b{v="${build}"}`, true, false}, {`c{h=~"${hosts}"}`, false, false}}
+	want := []Series{
+		{`a{h=~"${hosts}:80"}`, true, 0, true}, {`b{v="${build}"}`, true, 0, false}, {`c{h=~"${hosts}"}`, false, 0, false},
+		{`d{h=~"${hosts}"}`, false, 5 * time.Minute, true},
+	}
 	if !slices.Equal(got.Series, want) || got.OnlyByBuild {
 		t.Errorf("got %+v", got)
 	}
@@ -57,7 +61,8 @@ func TestAComparisonThatCouldPassOnOtherEvidenceIsRefused(t *testing.T) {
 		return c
 	}
 	for c, want := range map[*api.Comparison]string{
-		ratio(`rate(a{h=~"$hosts"}[10m])`):                      "",
+		ratio(`rate(a{h=~"$hosts"}[1h])`):                       "",
+		ratio(`increase(a{h=~"$hosts"}[10m])`):                  "",
 		limit(`a{b="$build"}`):                                  "",
 		stating(limit(`job:a:rate5m{b="$build"}`), time.Minute): "",
 		stating(&api.Comparison{Command: []string{"true"}}, 0):  "",
@@ -72,13 +77,28 @@ func TestAComparisonThatCouldPassOnOtherEvidenceIsRefused(t *testing.T) {
 		ratio(`a{h!~"$hosts"}`):                                 "must select its hosts",
 		ratio(`a{b="$build"} # $hosts`):                         "must select its hosts",
 		limit(`a{h="$hosts"}`):                                  "it is a pattern",
-		ratio(`rate(a{h=~"$hosts"}[1h])`):                       "has room for 10m55s",
+		ratio(`increase(a{h=~"$hosts"}[1h])`):                   "has room for 10m55s",
 		stating(limit(`job:a:rate5m{b="$build"}`), 2*time.Hour): "has room for",
 	} {
 		s := &api.Service{Policy: &api.Policy{Comparisons: []*api.Comparison{c}}}
 		FillDefaults(s)
 		if err := CheckInput(s); (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%v gave %v, want %q", c, err, want)
+		}
+	}
+}
+
+func TestOnlyARangeThatKeepsItsMeaningIsShortened(t *testing.T) {
+	for query, want := range map[string]string{
+		`sum(rate(a{h=~"(x\\.y|z)"}[5m])) / max_over_time(b[5s])`:    `sum(rate(a{h=~"(x\\.y|z)"}[10s])) / max_over_time(b[5s])`,
+		`histogram_quantile(0.99, sum by (le) (rate(a_bucket[1h])))`: `histogram_quantile(0.99, sum by (le) (rate(a_bucket[10s])))`,
+		`increase( a[5m] )`:                 "",
+		`rate(a[5m] offset 1m)`:             "",
+		`max_over_time(rate(a[5m])[1m:5s])`: "",
+		`rollup_rate(a[5m])`:                "",
+	} {
+		if got := ShortenRanges(query, 10*time.Second); got != cmp.Or(want, query) {
+			t.Errorf("%s has become %s", query, got)
 		}
 	}
 }

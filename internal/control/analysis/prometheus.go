@@ -38,20 +38,41 @@ func infinite(value float64) error { return unusable{fmt.Errorf("the query gives
 
 // compare finds a comparison good only on whole answers that are finite numbers, and that come from samples since the switch.
 func (s server) compare(ctx context.Context, q *rollout.Analysis) rollout.Finding {
-	f := s.judge(ctx, q)
-	if f.Unanswered || f.Unusable || q.SinceSwitch == 0 {
+	query := fleet.ReadQuery(q.Comparison)
+	if q.SinceSwitch == 0 {
+		return s.judge(ctx, q, 0)
+	}
+	longest := max(q.SinceSwitch-query.LooksBack, q.Window, time.Second).Truncate(time.Second)
+	f := s.judge(ctx, q, longest)
+	if f.Unanswered || f.Unusable {
 		return f
+	}
+	// The limits were chosen for the ranges as they are written, and a shorter one is noisier. So a bad result takes both.
+	if f.Result == rollout.Bad && fleet.ShortenRanges(fillIn(q.Query, q, q.New), longest) != fillIn(q.Query, q, q.New) {
+		if asWritten := s.judge(ctx, q, 0); asWritten.Result != rollout.Bad {
+			f = missing(asWritten.Unanswered, "%s, but so far only over the last %v", f.Saw, longest)
+			f.Late = true
+			return f
+		}
 	}
 	cohorts := []rollout.Cohort{q.New}
 	if q.MaxRatio != nil && q.Old.Figure == nil && len(q.Old.Hosts) > 0 {
 		cohorts = append(cohorts, q.Old)
 	}
-	for _, series := range fleet.ReadQuery(q.Comparison).Series {
-		if f.Result == rollout.Bad && series.InWindow { // One host's new samples are enough to find fault.
+	for _, series := range query.Series {
+		// One host's new samples are enough to find fault, and a range that has not been shortened has none from before.
+		isInstant := !series.InWindow && series.Range == 0
+		if f.Result == rollout.Bad && !isInstant || series.Range > 0 && series.Range <= longest {
 			continue
 		}
+		within := q.SinceSwitch
+		if series.InWindow {
+			within = q.Window
+		} else if !isInstant {
+			within = longest
+		}
 		for _, cohort := range cohorts {
-			if late, err := s.lateSeries(ctx, q, series, cohort); err != nil {
+			if late, err := s.lateSeries(ctx, q, series, cohort, max(within, time.Second)); err != nil {
 				return noNumber("no data on the age of the samples", err)
 			} else if late != nil {
 				f = missing(false, "%v has too few samples since its host switched", late)
@@ -63,8 +84,9 @@ func (s server) compare(ctx context.Context, q *rollout.Analysis) rollout.Findin
 	return f
 }
 
-func (s server) judge(ctx context.Context, q *rollout.Analysis) rollout.Finding {
-	value, err := s.number(ctx, q, q.New)
+// judge shortens the query's ranges to longest, unless that is zero.
+func (s server) judge(ctx context.Context, q *rollout.Analysis, longest time.Duration) rollout.Finding {
+	value, err := s.number(ctx, q, q.New, longest)
 	hasOld := q.Old.Build != "" && len(q.Old.Hosts) > 0
 	switch {
 	case err != nil && q.ForFigure:
@@ -79,7 +101,7 @@ func (s server) judge(ctx context.Context, q *rollout.Analysis) rollout.Finding 
 		return passIfFinite(value, ", and there are no old ones")
 	}
 
-	old, err := s.number(ctx, q, q.Old)
+	old, err := s.number(ctx, q, q.Old, longest)
 	if err == nil && math.IsInf(old, 0) {
 		err = infinite(old)
 	}
@@ -97,22 +119,18 @@ func (s server) judge(ctx context.Context, q *rollout.Analysis) rollout.Finding 
 	return passIfFinite(value, fmt.Sprintf(" against %.4g on the old", old))
 }
 
-// lateSeries returns the labels of a series that has not been sampled often enough since the switch, or nil if there is none.
+// lateSeries returns the labels of a series that has not been sampled often enough of late, or nil if there is none.
 // Prometheus works out the ages by its own clock.
-func (s server) lateSeries(ctx context.Context, q *rollout.Analysis, series fleet.Series, of rollout.Cohort) (model.Metric, error) {
-	allowed := q.SinceSwitch
-	if series.InWindow {
-		allowed = q.Window
-	}
+func (s server) lateSeries(ctx context.Context, q *rollout.Analysis, series fleet.Series, of rollout.Cohort, within time.Duration) (model.Metric, error) {
 	oldest, err := s.firstSeries(ctx, q, "topk(1, time() - timestamp("+series.Selector+"))", of)
 	if err != nil || oldest == nil {
 		return nil, err
-	} else if float64(oldest.Value) > max(allowed, time.Second).Seconds() {
+	} else if float64(oldest.Value) > within.Truncate(time.Second).Seconds() {
 		return oldest.Metric, nil
 	} else if !series.NeedsTwoSamples {
 		return nil, nil
 	}
-	sparsest, err := s.firstSeries(ctx, q, "bottomk(1, count_over_time("+series.Selector+"[$window]))", of)
+	sparsest, err := s.firstSeries(ctx, q, fmt.Sprintf("bottomk(1, count_over_time(%s[%ds]))", series.Selector, within/time.Second), of)
 	if err != nil || sparsest == nil || sparsest.Value != 1 {
 		return nil, err
 	}
@@ -138,13 +156,17 @@ func passIfFinite(value float64, more string) rollout.Finding {
 }
 
 // number returns a cohort's figure, which is not NaN.
-func (s server) number(ctx context.Context, q *rollout.Analysis, of rollout.Cohort) (float64, error) {
+func (s server) number(ctx context.Context, q *rollout.Analysis, of rollout.Cohort, longest time.Duration) (float64, error) {
 	if of.Figure != nil && of.Figure.Value == nil {
 		return 0, errors.New("there was none before the first wave")
 	} else if of.Figure != nil {
 		return *of.Figure.Value, nil
 	}
-	answer, err := s.ask(ctx, q.Prometheus, fillIn(q.Query, q, of))
+	query := fillIn(q.Query, q, of)
+	if longest > 0 {
+		query = fleet.ShortenRanges(query, longest)
+	}
+	answer, err := s.ask(ctx, q.Prometheus, query)
 	if err != nil {
 		return 0, err
 	}

@@ -53,15 +53,19 @@ func servePast(t *testing.T, samples [][3]any) (url string) {
 }
 
 // The hosts switched half an hour ago. Of their samples, a.1 and b have two since then, once has one, and stale has none.
+// Fixed had its errors before, and broken has had too few to show over a long range.
 func TestARealPrometheusIsAskedOnlyAboutTheWavesHostsSinceTheirSwitch(t *testing.T) {
 	url := servePast(t, [][3]any{
 		{`errors{at="a.1:80"}`, 0, 2}, {`errors{at="a.1:80"}`, 90000, 1},
 		{`errors{at="b:80"}`, 0, 2}, {`errors{at="b:80"}`, 0, 1},
 		{`errors{at="once:80"}`, 0, 2000}, {`errors{at="once:80"}`, 0, 1},
+		{`errors{at="fixed:80"}`, 0, 3000}, {`errors{at="fixed:80"}`, 90000, 2000}, {`errors{at="fixed:80"}`, 90000, 900}, {`errors{at="fixed:80"}`, 90000, 1},
+		{`errors{at="broken:80"}`, 0, 5000}, {`errors{at="broken:80"}`, 0, 1500}, {`errors{at="broken:80"}`, 2500, 1},
 		{`errors{at="stale:80"}`, 0, 2000},
 		{`errors{at="stale-and-high:80"}`, 900, 2000},
 	})
 	const gauge, rate = `max(errors{at=~"$hosts:80"})`, `sum(rate(errors{at=~"$hosts:80"}[$window]))`
+	const longRate = `sum(rate(errors{at=~"$hosts:80"}[90m]))`
 	for _, c := range []struct {
 		query, hosts string
 		want         rollout.Result
@@ -77,6 +81,10 @@ func TestARealPrometheusIsAskedOnlyAboutTheWavesHostsSinceTheirSwitch(t *testing
 		{rate, "b once", rollout.Missing, true},
 		{rate, "stale", rollout.Missing, true},
 		{rate, "unknown", rollout.Missing, false},
+		{longRate, "fixed", rollout.Good, false},
+		{longRate, "a.1", rollout.Bad, false},
+		{longRate, "broken", rollout.Missing, true},
+		{longRate, "b once", rollout.Missing, true},
 	} {
 		got := analysis.Run(t.Context(), &rollout.Analysis{
 			Comparison: &api.Comparison{Prometheus: url, Query: c.query, Max: new(1.0)},

@@ -73,7 +73,7 @@ type Finding struct {
 	Unusable bool
 	// OnlyOldIsMissing means that Prometheus has data for the new cohort, and none for the old. No wave passes on that.
 	OnlyOldIsMissing bool
-	// Late means that a series has yet to be sampled since its host switched. No wave passes on that either.
+	// Late means that the samples since the switch are too few to decide, and that more will come. No wave passes on that either.
 	Late bool
 }
 
@@ -193,7 +193,7 @@ func (p *progress) waveCountsFrom(i int) time.Duration {
 		return bakeEnds
 	}
 	from := fleet.Millis(wave.Reached.FleetMs) + p.lookBackInWave(i)
-	if p.comparisons[i].query.UsesWindow {
+	if q := p.comparisons[i].query; q.UsesWindow || q.Shortens {
 		from += max(fleet.Millis(p.Policy.BakeMs), p.recordedWindow(i))
 	}
 	return max(bakeEnds, from)

@@ -344,7 +344,7 @@ func TestALaterStagePausesForABaselineToo(t *testing.T) {
 func TestThePauseIsAsLongAsTheQueryLooksBack(t *testing.T) {
 	overTenMinutes := func(most float64) *api.Comparison {
 		spec := ratioOf(most)
-		spec.Query, spec.LooksBackMs = `sum(rate(errors{host=~"$hosts"}[10m]))`, nil
+		spec.Query, spec.LooksBackMs = `sum(increase(errors{host=~"$hosts"}[10m]))`, nil
 		return spec
 	}
 	r := newGaugeRig(t, overTenMinutes(1.25), 10*time.Minute, func(r *rig, _ *host) bool {
@@ -382,7 +382,7 @@ func TestAFixDoesNotAlwaysFollowTheBadCommitsBeforeIt(t *testing.T) {
 
 func TestAFixIsNotBarredForWhatTheBuildBeforeItDidOnItsHosts(t *testing.T) {
 	spec := ratioOf(1.1)
-	spec.Query, spec.LooksBackMs = `sum(rate(errors{host=~"$hosts"}[5m]))`, nil
+	spec.Query, spec.LooksBackMs = `sum(increase(errors{host=~"$hosts"}[5m]))`, nil
 	r := newGaugeRig(t, spec, 5*time.Minute, func(_ *rig, h *host) bool { return h.serving.GetCommit() == "bad" })
 	r.land("bad")
 	r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })

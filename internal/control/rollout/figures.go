@@ -61,7 +61,7 @@ func (p *progress) settleBaseline() (*api.Baseline, decision) {
 			continue
 		}
 		window := min(fleet.Millis(p.Policy.BakeMs), enoughAlone)
-		if !p.comparisons[i].query.UsesWindow {
+		if q := p.comparisons[i].query; !q.UsesWindow && !q.Shortens {
 			window = 0
 		}
 		if from := aloneSince + p.lookBackAlone(i) + window; p.now() < from {
@@ -90,17 +90,19 @@ func (p *progress) takeFigure(i int, alone time.Duration, d *decision) *api.Figu
 	due := p.hadTimeForReports()
 
 	if last := c.answered; last != nil {
-		figure := &api.Figure{Query: figureKey(p.Policy.Comparisons[i]), WindowMs: last.Window.Milliseconds()}
+		figure := &api.Figure{Query: figureKey(p.Policy.Comparisons[i])}
 		wider := min(2*last.Window, widest, widestWindow)
 		answeredOnly := c.finding.Result == Missing && !c.finding.Unanswered && !c.finding.Unusable
 		switch {
 		case c.finding.Result != Missing:
-			figure.Value = new(c.finding.Value)
+			if figure.Value = new(c.finding.Value); p.comparisons[i].query.UsesWindow {
+				figure.WindowMs = last.Window.Milliseconds()
+			}
 			return figure
 		case answeredOnly && p.comparisons[i].query.UsesWindow && wider >= last.Window+time.Second:
 			window = wider
 		case answeredOnly && (mostlyDown || spec.PassIfMissing && !c.finding.Late):
-			figure.WindowMs, figure.ReleaseWasDown = 0, mostlyDown
+			figure.ReleaseWasDown = mostlyDown
 			return figure
 		default:
 			window, due = last.Window, p.now() >= last.asked+fleet.Millis(spec.IntervalMs)

@@ -13,7 +13,7 @@ var passes = rollout.Finding{Result: rollout.Good}
 
 func ratioOver(window string) *api.Comparison {
 	spec := ratioOf(1.5)
-	spec.Query, spec.LooksBackMs = `sum(rate(errors{host=~"$hosts"}[`+window+`]))`, nil
+	spec.Query, spec.LooksBackMs = `sum(increase(errors{host=~"$hosts"}[`+window+`]))`, nil
 	return spec
 }
 
