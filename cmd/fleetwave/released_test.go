@@ -161,6 +161,28 @@ func unpack(ts *testscript.TestScript, fixture string) {
 	if output, err := tar.CombinedOutput(); err != nil {
 		ts.Fatalf("%v: %s", err, output)
 	}
+	moveRecords(ts)
+}
+
+// moveRecords points the hosts' records of their folders at the place where the fixture now is, and at that disk. A host starts no
+// program whose folder is not where it was.
+func moveRecords(ts *testscript.TestScript) {
+	disk, err := exec.Command("stat", "--format", "%m", inWork(ts, "")).Output()
+	ts.Check(err)
+	for _, pattern := range []string{"volumes/*/[^.]*", "users/*.home"} {
+		files, _ := filepath.Glob(inWork(ts, "fleet/identities/*/"+pattern))
+		for _, file := range files {
+			var record map[string]json.RawMessage
+			var path string
+			ts.Check(json.Unmarshal([]byte(ts.ReadFile(file)), &record))
+			ts.Check(json.Unmarshal(record["path"], &path))
+			_, within, _ := strings.Cut(path, "/fleet/")
+			record["path"], _ = json.Marshal(inWork(ts, "fleet/"+within))
+			record["mount_point"], _ = json.Marshal(strings.TrimSpace(string(disk)))
+			moved, _ := json.Marshal(record)
+			ts.Check(os.WriteFile(file, moved, 0o600))
+		}
+	}
 }
 
 // shows FILE COMMAND... repeats a command until the JSON that it prints has all that is in the file. It may have more.

@@ -48,7 +48,7 @@ func (p *program) prepareData() error {
 	}
 	// In a folder that the file has picked for one of the machine's users, root may keep files of its own.
 	if user := p.template.uid(); !filepath.IsAbs(p.run.GetData()) || volume.SameBlock(user, user) {
-		handOverRestored(dir)
+		handOverRestored(dir, p.ownsFilesAlone())
 	}
 	if machines || info.Mode()&0o007 == 0 {
 		return nil
@@ -83,6 +83,11 @@ func (p *program) takeOver(dir string, owner uint32, file string) error {
 		_ = atomicfile.WriteFile(file, []byte(text), 0o600) // A full disk must not keep the program from starting.
 	}
 	return nil
+}
+
+// ownsFilesAlone reports whether no other process can be running as the program's user.
+func (p *program) ownsFilesAlone() bool {
+	return p.startsAlone && volume.SameBlock(p.template.uid(), p.template.uid())
 }
 
 func ownerOf(info fs.FileInfo) uint32 { return info.Sys().(*syscall.Stat_t).Uid }

@@ -98,16 +98,18 @@ func TestFilesThatRootHasRestoredAreHandedOver(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("changing owners needs root")
 	}
-	const user = 5001
+	const user = 2_100_000_000 // of a service's own
 	dir, outside := t.TempDir(), t.TempDir()
 	err := errors.Join(os.Chown(dir, user, user), os.Mkdir(dir+"/base", 0o700), os.WriteFile(dir+"/base/orders", nil, 0o600),
+		os.WriteFile(dir+"/table", nil, 0o600), os.Link(dir+"/table", dir+"/base/checkpoint"),
 		os.WriteFile(outside+"/a", nil, 0o600), os.Link(outside+"/a", dir+"/hard"), os.WriteFile(outside+"/b", nil, 0o600), os.Symlink(outside+"/b", dir+"/soft"))
 	p := newProgram(&api.StartProgram{DataDir: dir, DataUserFile: dir + ".user"}, 0)
 	p.template = spec{User: &syscall.Credential{Uid: user, Gid: user}, filledIn: map[string]string{}}
+	p.startsAlone = true
 	if err := errors.Join(err, p.prepareData()); err != nil {
 		t.Fatal(err)
 	}
-	for name, want := range map[string]uint32{"base": user, "base/orders": user, "hard": 0, "soft": 0} {
+	for name, want := range map[string]uint32{"base": user, "table": user, "base/orders": user, "hard": 0, "soft": 0} {
 		if info, _ := os.Stat(filepath.Join(dir, name)); ownerOf(info) != want {
 			t.Errorf("%s belongs to %d", name, ownerOf(info))
 		}

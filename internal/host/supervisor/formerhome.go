@@ -28,7 +28,7 @@ func (s *spec) giveFormerHome(order *api.StartProgram, env map[string]string) er
 			return fmt.Errorf("was not started: it could not be given a home: %w", err)
 		}
 	}
-	handOverRestored(home)
+	handOverRestored(home, false)
 	env["HOME"], s.Shared = home, append(s.Shared, home)
 	return nil
 }

@@ -91,7 +91,7 @@ func (p *program) prepareDataHome() error {
 	if err := p.takeOver(home, ownerOf(info), p.order.HomeUserFile); err != nil {
 		return err
 	}
-	handOverRestored(home)
+	handOverRestored(home, p.ownsFilesAlone())
 	return nil
 }
 

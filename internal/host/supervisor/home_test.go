@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -79,6 +80,19 @@ func TestAScratchHomeIsNewAtEachStartAndGoesWithItsProgram(t *testing.T) {
 		return append(inOwn, inUsers...)
 	}
 	supervisortest.Eventually(r, "only the second's home is left", func() bool { return len(made()) == 1 })
+}
+
+func TestAServicesProgramsAndTheirChecksShareATemporaryFolderThatTheHostDoesNotSee(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only a root agent gives programs a view of their own")
+	}
+	r := newHomeRig(t, api.Run_HOME_READ_ONLY)
+	file := "/tmp/lock-" + rand.Text()
+	r.run.Health.Command = []string{"test", "-e", file}
+	r.says("touch "+file+" && echo made", "made")
+	if r.says("test -e "+file+" && echo found", "found"); isFile(file) {
+		t.Errorf("the host has %s", file)
+	}
 }
 
 func TestAProgramGetsItsHomeThoughTheDiskTakesNoWrite(t *testing.T) {

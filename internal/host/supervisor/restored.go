@@ -13,8 +13,10 @@ import (
 const restoreSample = 1000
 
 // handOverRestored gives a folder's owner the files that root has put there, as it does in restoring a backup. The program could not write to them.
-// It leaves links, files that have another name too, and whatever is mounted within the folder. It reports no failure, since the disk may be read-only.
-func handOverRestored(dir string) {
+// It leaves links, files that have a name outside the folder, and whatever is mounted within the folder. It reports no failure, since the disk may be read-only.
+//
+// A file with several names is taken only if nothing else of the folder's owner is running, which could rename one so that it is counted twice.
+func handOverRestored(dir string, alone bool) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return
@@ -24,7 +26,14 @@ func handOverRestored(dir string) {
 	if err != nil || ownerOf(folder) == 0 || folder.Mode()&fs.ModeSticky != 0 {
 		return
 	}
-	seen, found := 0, false
+	seen, found, namesOf := 0, false, map[uint64]uint32{}
+	hasNoOtherName := func(file *unix.Statx_t) bool {
+		if file.Nlink > 1 && alone {
+			namesOf[file.Ino]++
+			found = true // Its other names may lie beyond the sample.
+		}
+		return file.Nlink == 1 || namesOf[file.Ino] == file.Nlink
+	}
 	var walk func(dir string)
 	walk = func(dir string) { // fs.WalkDir would read each folder whole.
 		names, err := root.OpenFile(dir, os.O_RDONLY|unix.O_DIRECTORY, 0)
@@ -38,7 +47,7 @@ func handOverRestored(dir string) {
 				return
 			}
 			path := filepath.Join(dir, next[0])
-			isOurFolder, wasRoots := takeFromRoot(root, path, folder.Sys().(*syscall.Stat_t))
+			isOurFolder, wasRoots := takeFromRoot(root, path, folder.Sys().(*syscall.Stat_t), hasNoOtherName)
 			if found = found || wasRoots; isOurFolder {
 				walk(path)
 			}
@@ -48,7 +57,7 @@ func handOverRestored(dir string) {
 }
 
 // takeFromRoot works on an open file, since a running program may put another at its path.
-func takeFromRoot(root *os.Root, path string, folder *syscall.Stat_t) (isOurFolder, wasRoots bool) {
+func takeFromRoot(root *os.Root, path string, folder *syscall.Stat_t, hasNoOtherName func(*unix.Statx_t) bool) (isOurFolder, wasRoots bool) {
 	file, err := root.OpenFile(path, unix.O_PATH|unix.O_NOFOLLOW, 0)
 	if err != nil {
 		return false, false
@@ -60,6 +69,6 @@ func takeFromRoot(root *os.Root, path string, folder *syscall.Stat_t) (isOurFold
 		return false, false
 	}
 	kind := stat.Mode & unix.S_IFMT
-	return kind == unix.S_IFDIR, stat.Uid == 0 && (kind == unix.S_IFDIR || kind == unix.S_IFREG && stat.Nlink == 1) &&
+	return kind == unix.S_IFDIR, stat.Uid == 0 && (kind == unix.S_IFDIR || kind == unix.S_IFREG && hasNoOtherName(&stat)) &&
 		unix.Fchownat(int(file.Fd()), "", int(folder.Uid), int(folder.Gid), unix.AT_EMPTY_PATH) == nil
 }

@@ -99,6 +99,19 @@ func (h sharedHost) restartsAgentDespite(script string) {
 	h.shipPython("other", "", "")
 }
 
+func TestAProgramSeesNeitherTheTemporaryFilesNorTheArgumentsOfAnother(t *testing.T) {
+	h := newSharedHost(t)
+	h.shipPython("victim", "", `
+paths = ["%s/orders-%d" % (folder, os.getpid()) for folder in ["/tmp", "/var/tmp"]]
+for path in paths: open(path, "w").close()
+tell("paths", " ".join(paths + ["/proc/%d/cmdline" % os.getpid()]))
+tell("own", str([os.access(path, os.R_OK) for path in hear("paths").split()]))`)
+	h.shipPython("thief", "", `tell("seen", str([path for path in hear("paths").split() if os.path.exists(path)]))`)
+	if own, seen := h.await("own"), h.await("seen"); own != "[True, True, True]" || seen != "[]" {
+		t.Errorf("the one can read %s, and the other sees %s", own, seen)
+	}
+}
+
 func TestAProgramCannotLockTheAgentOut(t *testing.T) {
 	h := newSharedHost(t)
 	h.restartsAgentDespite(fmt.Sprintf(`

@@ -234,9 +234,9 @@ func (t *Team) edit(step Step) *api.Service {
 	case ApplyMove:
 		if run.Data != "" {
 			run.Data = t.unique("data")
-		} else {
-			run.User = t.unique("user")
+			return file // It is to be refused, so nobody keeps it.
 		}
+		run.User = t.unique("user")
 	case ApplyToken:
 		if run.Secrets[tokenVariable] != nil {
 			delete(run.Secrets, tokenVariable)

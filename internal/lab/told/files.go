@@ -108,6 +108,9 @@ func (e event) blamesSettingsOf(r *api.Rollout) bool {
 
 func (m *Model) noteFile(e event, request *api.ApplyServiceRequest) {
 	f, file := &m.files, settingsOf(request.Service.Run)
+	if had := m.stableBefore(0).GetRun().GetData(); had != "" && had != file["data"] {
+		m.violate("data-moves", "%s's file moves run.data from %q to %q", e.By, had, file["data"])
+	}
 	for i, earlier := range f.edits {
 		if slices.Contains(earlier.knownTo, e.By) {
 			continue

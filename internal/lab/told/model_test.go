@@ -92,15 +92,21 @@ func TestTheModelSeesEachKindOfWrong(t *testing.T) {
 		"held-setting-ships":       func(s *story) { s.applies("first", "two", false).ships("ab") },
 		"setting-lost":             func(s *story) { s.applies("first", "two", true).rests() },
 		"stale-file":               func(s *story) { s.applies("first", "two", true).applies("second", "one", true) },
-		"barred-build-returns":     func(s *story) { s.rollsBack("r2").thaws().ships("ab") },
-		"freeze-ignored":           func(s *story) { s.rollsBack("r2").ships("abc") },
-		"held-commit-ships":        func(s *story) { s.confirms("first", Hold{&api.CommitOrder{Key: "hold", Commit: "c"}}, "").ships("abc") },
-		"need-ignored":             func(s *story) { s.ships("abn") },
-		"dropped-commit-ships":     func(s *story) { s.ships("abx") },
-		"train-goes-back":          func(s *story) { s.ships("ac") },
-		"falsely-live":             func(s *story) { s.rests(says("c", "live", 0)) },
-		"falsely-unknown":          func(s *story) { s.rests(says("b", "unknown", 1)) },
-		"falsely-not-live":         func(s *story) { s.rests(says("b", "built", 1)) },
+		"data-moves": func(s *story) {
+			s.run.Data = "db"
+			s.applies("first", "one", true).ships("abc")
+			s.run.Data = "db2"
+			s.applies("first", "two", true)
+		},
+		"barred-build-returns": func(s *story) { s.rollsBack("r2").thaws().ships("ab") },
+		"freeze-ignored":       func(s *story) { s.rollsBack("r2").ships("abc") },
+		"held-commit-ships":    func(s *story) { s.confirms("first", Hold{&api.CommitOrder{Key: "hold", Commit: "c"}}, "").ships("abc") },
+		"need-ignored":         func(s *story) { s.ships("abn") },
+		"dropped-commit-ships": func(s *story) { s.ships("abx") },
+		"train-goes-back":      func(s *story) { s.ships("ac") },
+		"falsely-live":         func(s *story) { s.rests(says("c", "live", 0)) },
+		"falsely-unknown":      func(s *story) { s.rests(says("b", "unknown", 1)) },
+		"falsely-not-live":     func(s *story) { s.rests(says("b", "built", 1)) },
 		"wrong-target": func(s *story) {
 			s.withdraws("r2").confirms("first", &api.RollbackRequest{Key: "undo", Rollout: "r1"}, "r2")
 		},

@@ -17,14 +17,50 @@ class NotStaged(Exception):
     pass
 
 
+class Refused(Exception):
+    """Fleetwave has refused the step that leads to the fault, which therefore cannot show."""
+
+
 def need(condition, why):
     if not condition:
         raise NotStaged(why)
 
 
+# Most scripts are older than the keys run.home and run.drain. A file that is refused for want of one of these is given it.
+WANTED = {'run.drain is missing': 'drain: forever'}
+HOME_KEYS = []
+
+
+def with_home(kind):
+    """Gives each file that is applied from now on this run.home. One with data is stopped first, unless it says otherwise."""
+    HOME_KEYS[:] = [f'home: {kind}']
+    WANTED['run.replace is missing'] = 'replace: stop-first'
+
+
+def add_to_run(path, keys):
+    text = open(path).read()
+    for key in keys:
+        name, value = key.split(': ')
+        if f'{name}: ' not in text:
+            text = text.replace('run: {', f'run: {{{key}, ').replace('"run": {', f'"run": {{"{name}": "{value}", ')
+    write(path, text)
+
+
 def run(*args, timeout=150, **more):
-    done = subprocess.run(args, text=True, errors='replace', stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=timeout, **more)
-    return done.returncode, done.stdout.strip()
+    def once():
+        done = subprocess.run(args, text=True, errors='replace', stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=timeout, **more)
+        return done.returncode, done.stdout.strip()
+    if args[:2] != (BINARY, 'apply') or not os.path.isfile(args[2]):
+        return once()
+    if HOME_KEYS:
+        add_to_run(args[2], HOME_KEYS)
+    code, text = once()
+    if wanted := [key for refusal, key in WANTED.items() if code and refusal in text]:
+        add_to_run(args[2], wanted)
+        code, text = once()
+    if code and 'since a rollout moves no files' in ' '.join(text.split()):
+        raise Refused(text)
+    return code, text
 
 
 def must(*args, **more):
@@ -182,6 +218,9 @@ def main(scenario):
         must('mount', '-t', 'tmpfs', '-o', 'mode=755', 'run', '/run')
         code = 11 if scenario() else 10
         print('RESULT:', 'the fault shows' if code == 11 else 'no fault')
+    except Refused as why:
+        code = 10
+        print('RESULT: no fault, since this was refused:', why)
     except NotStaged as why:
         print('RESULT: not staged:', why)
     except Exception:

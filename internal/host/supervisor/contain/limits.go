@@ -94,8 +94,10 @@ func (l limit) place() (parent string, inV2 bool, err error) {
 		}
 	}
 	switch err := unix.Access(parent, unix.W_OK); {
+	case err == nil && inV2:
+		return parent, true, (&cgroup{parent}).canPassOn()
 	case err == nil:
-		return parent, inV2, nil
+		return parent, false, nil
 	case os.Geteuid() != 0:
 		return "", false, fmt.Errorf("the agent may not write to %s: run it as root", parent)
 	default:
@@ -112,7 +114,7 @@ func (l *Limiter) add(limit limit, name string, pid int) error {
 	settings := limit.v1
 	if inV2 {
 		settings = limit.v2
-		if err := (&cgroup{parent}).set("cgroup.subtree_control", "+"+limit.controller); err != nil {
+		if err := (&cgroup{parent}).passOn(limit.controller); err != nil {
 			return err
 		}
 	}

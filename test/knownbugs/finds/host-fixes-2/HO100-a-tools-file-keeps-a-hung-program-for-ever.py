@@ -4,6 +4,7 @@ from lib import *
 
 
 def scenario():
+    with_home('scratch')
     released_host() if CASE == 'upgrade' and not CONTROL else small_fleet()
     web('build', before='open(os.environ["HOME"] + "/.toolrc", "w").write("seen"); signal.signal(signal.SIGTERM, lambda *_: time.sleep(9999) if hung else os._exit(0)); hung = []',
         handle='if self.path == "/hang" or hung: hung.append(1); time.sleep(9999)')

@@ -5,6 +5,7 @@ from lib import *
 
 
 def scenario():
+    with_home('scratch')
     for folder in ['h1/identity'] + ['h1/data'] * (CASE != 'container'):
         os.makedirs(folder, 0o700 if 'identity' in folder else 0o755)
         must('mount', '--bind', folder, folder)

@@ -4,6 +4,7 @@ from lib import *
 
 
 def scenario():
+    with_home('data')
     small_fleet(), web('build', handle=ledger('HOME'))
     os.mkdir('big'), os.chmod('big', 0o1777)
     apply(web_service(QUICK)), ship('web', '1')

@@ -4,6 +4,7 @@ from lib import *
 
 
 def scenario():
+    with_home('scratch')
     os.makedirs('h1/identity'), os.mkdir('volumes'), must('mount', '-t', 'tmpfs', '-o', 'mode=755', 'disk', 'volumes')
     if not CONTROL:
         disk('h1/identity')

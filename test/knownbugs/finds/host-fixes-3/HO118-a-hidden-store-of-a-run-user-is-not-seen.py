@@ -4,6 +4,7 @@ from lib import *
 
 
 def scenario():
+    with_home('data')
     add_users('app')
     small_fleet() if CASE or CONTROL else released_host()
     web('build', before='''

@@ -291,4 +291,5 @@ def words(when, seconds=40):
 
 def apply_in_background(text):
     write('next.yaml', text)
+    add_to_run('next.yaml', ['drain: forever'])
     return subprocess.Popen([BINARY, 'apply', 'next.yaml'], stdout=open('apply.log', 'w'), stderr=subprocess.STDOUT)

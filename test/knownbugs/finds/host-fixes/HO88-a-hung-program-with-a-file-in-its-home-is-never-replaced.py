@@ -4,6 +4,7 @@ from lib import *
 
 
 def scenario():
+    with_home('scratch')
     small_fleet()
     web('build', before='import ctypes; signal.signal(signal.SIGTERM, lambda *_: os._exit(0))\n'
         + ('' if CONTROL else 'open(os.environ["HOME"] + "/.toolrc", "w").write("colour = yes")'),

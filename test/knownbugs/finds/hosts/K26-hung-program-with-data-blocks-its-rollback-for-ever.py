@@ -4,6 +4,7 @@ from lib import *
 
 
 def scenario():
+    WANTED.clear()
     small_fleet()
     saver(0.1, hangs='' if CONTROL else '2')
     if not try_apply(saver_service().replace('bake: 0s', 'bake: 0s, rollback_deadline: 45s')):

@@ -6,6 +6,7 @@ from lib import *
 
 
 def scenario():
+    with_home('data')
     add_user('app'), fleet()
     if CASE == 'root':  # Its home is put in this script's folder.
         os.mkdir('root-home'), write('/etc/passwd', open('/etc/passwd').read().replace(':/root:', f':{os.path.abspath("root-home")}:'))

@@ -4,6 +4,7 @@ from lib import *
 
 
 def scenario():
+    with_home('data')
     fleet()
     apply(patient(run_more=', replace: start-first')), ship('b1'), backup()
     apply(patient()), ship(store('b2')), put('one'), ship(store('b3'))

@@ -5,6 +5,7 @@ from lib import *
 
 
 def scenario():
+    with_home('data')
     fleet(), secret('p1')
     apply(patient(env='PW: {secret: PW}')), ship(store('b1'))
     print(apply(patient(env='PW: {secret: PW}, A: new', run_more='' if CONTROL else ', replace: start-first'), '--hold'))

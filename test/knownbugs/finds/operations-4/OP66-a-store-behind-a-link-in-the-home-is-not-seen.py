@@ -6,6 +6,7 @@ FILE = 'os.environ["HOME"] + "/db/ledger"'
 
 
 def scenario():
+    with_home('data')
     fleet(), apply(patient()), ship(store('b1', FILE)), put('one')
     folder = os.path.dirname(get(ADDRESSES[0], '/file')[1])
     shut_down(AGENTS[0])

@@ -4,6 +4,8 @@ from lib import *
 
 
 def scenario():
+    if CASE == 'home':
+        with_home('data')
     fleet(), apply(service(run_more=ON_DB)), ship('b1', handle=ledger('HOME' if CASE == 'home' else 'DATA')), put('one')
     file = get(ADDRESSES[0], '/file')[1]
     must('cp', file, 'saved'), must('cp', '-p', file, 'owner'), shut_down(AGENTS[0]), os.remove(file)

@@ -8,6 +8,7 @@ def block(name):
 
 
 def scenario():
+    with_home('data')
     other = next(name for i in range(10**6) if (block(name := f'db{i}') == block('web')) != CONTROL)
     host = AGENTS[0]
     fleet(), apply(service(name=other, port=8081)), ship('d1', name=other, handle=ledger('HOME')), put('theirs', port=8081)

@@ -4,6 +4,7 @@ from lib import *
 
 
 def scenario():
+    with_home('data')
     fleet(), apply(patient()), ship(store('b1') if CONTROL else 'b1')
     ship(store('b2', seconds=8), '--detach')
     reported = until(lambda: 'supervisor was killed' in fw('hosts')[1] + fw('hosts', 'show', AGENTS[0])[1].replace('\n', ' ') or time.sleep(0.5), 6)

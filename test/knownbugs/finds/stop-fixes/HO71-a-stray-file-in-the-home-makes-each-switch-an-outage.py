@@ -6,6 +6,7 @@ from lib import *
 
 
 def scenario():
+    with_home('scratch')
     old_fleet() if CASE == 'stated' else small_fleet()
     web('build', before=f'''
         folder = os.path.expanduser('~/{".cache" if CONTROL else ".config"}/tool')

@@ -5,6 +5,7 @@ from lib import *
 
 
 def scenario():
+    with_home('data')
     small_fleet()
     counter('HOME')
     write('build/app.py', read('build/app.py').replace('time.sleep(1)', f'open("{notes()}/" + version, "a").close(); time.sleep(3)'))

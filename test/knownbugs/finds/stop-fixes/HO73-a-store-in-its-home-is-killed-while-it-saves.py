@@ -5,6 +5,7 @@ from lib import *
 
 
 def scenario():
+    with_home('data')
     small_fleet()
     saver(35)
     if not CONTROL:
