@@ -58,3 +58,21 @@ Still unseen: a failure inside `eval`, a trap or another script, in `>(...)` aft
 Taking the checks out was weighed again. Plain bash would have to refuse `make && make test` before a further line, any `$(...)` in an argument, and `| head`, all of which the manual of 0.3.0 allows. Stored services would stop building. So they stay.
 
 A `<(...)` that is killed, or that exits with an error on a closed pipe, looks like tests that crashed or failed. It fails the build, and `|| true` inside it says that it may.
+
+## The checks stay, and the promise goes
+
+A spike replaced the 1,181 lines by 37: bash's three options, and nothing inserted. Of eight failing builds that the checks catch, it caught three. So the checks stay.
+But each new case has bred a narrower bug, so none is added. The manual no longer says that a failure counts wherever it is. It lists what is caught and what is missed.
+
+## `echo`
+
+An escape anywhere in a script switched every `echo` to the rules of dash, and one in an `echo` did so for all its words. Either changed the backslashes in data (CN136).
+
+| Option | |
+|---|---|
+| Bash's `echo` everywhere | The simplest, but `echo "a\tb" >file` is common, and would ship other bytes with no error. |
+| Refuse such an `echo` | Stored services would stop building. |
+| Expand, in any `echo`, the texts that the script has as literals | A script with `sep='\n'` would again change every `\n` in its data. |
+| **Mark the backslashes that are written in the `echo` itself, and expand only those** | Built. It needs no guess about where a value came from. |
+
+`T="a\tb"; echo "$T"` now prints the backslash, as it does in bash. That is the price, and an upgrade step.

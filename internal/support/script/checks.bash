@@ -1,16 +1,19 @@
 # These functions make the checks that script.go puts between a script's commands. Bash reads this file before the script.
 
-# Has `echo` treat backslashes as it does in this machine's sh.
-fleetwave_echo_like_sh() { [[ $(sh -c 'echo "\\n"') ]] || shopt -s xpg_echo; }
-
-# Does so for one command.
-fleetwave_once_like_sh() {
-	{ local - status=0 && set +x; } 2>/dev/null # A trace would go wherever that command's errors do.
-	shopt -q xpg_echo && { "$@"; return; }
-	fleetwave_echo_like_sh
-	"$@" || status=$?
-	shopt -u xpg_echo
-	return "$status"
+# Runs an `echo` in which echo.go has marked the backslashes of the script's own text. Only those are treated as in this machine's sh.
+fleetwave_echo() {
+	{ local - word words=() mark=%fleetwave% one='\' && set +x; } 2>/dev/null # A trace would go wherever that command's errors do.
+	shift
+	if [[ $(sh -c 'echo "\\n"') ]]; then
+		echo "${@//"$mark"/}"
+		return
+	fi
+	for word; do
+		word=${word//"$one"/"$one$one"}
+		word=${word//"$mark$one$one"/"$one"}
+		words+=("${word//"$mark"/}")
+	done
+	echo -e "${words[@]}"
 }
 
 # A function that the script exports takes its checks along.

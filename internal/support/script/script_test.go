@@ -304,9 +304,6 @@ func TestSoundScriptsDoWhatTheyDid(t *testing.T) {
 	bySh, _ := exec.Command("sh", "-c", `echo "a\tb"`).Output()
 	echoed := strings.Join(strings.Fields(string(bySh)), " ") + " end"
 	for text, want := range map[string]string{
-		`export T="a\tb"; echo "$T"`:                                                                  echoed,
-		`for l in 'a\tb'; do echo "$l"; done`:                                                         echoed,
-		`put() { echo "$1"; }; put "a\tb"`:                                                            echoed,
 		`printf '%s\n' "$(echo "a\tb")"`:                                                              echoed,
 		"if ! echo x | grep x | cmp -s - /dev/null; then echo differs; fi":                            "differs end",
 		"(sleep 0.1 & wait -n || true)":                                                               "end",

@@ -486,38 +486,6 @@ func isProbe(stmt *syntax.Stmt) bool {
 // listsJobs reports whether a statement begins with `jobs`, which would find none in a further subshell.
 func listsJobs(stmt *syntax.Stmt) bool { return calls(pipeline(stmt)[0], "jobs") }
 
-var escape = regexp.MustCompile(`\\[0abcefnrtv\\]`)
-
-// escapesIn looks for signs that a script was written for an `echo` that turns \n into a line break. It returns the first word of each
-// `echo` that has an escape of its own. One that stands elsewhere may reach any, unless bash or the command that is given it expands it.
-func escapesIn(file *syntax.File) (echoes []*syntax.Word, elsewhere bool) {
-	var look func(within syntax.Node, expanded bool)
-	look = func(within syntax.Node, expanded bool) {
-		found := false
-		syntax.Walk(within, func(node syntax.Node) bool {
-			switch part := node.(type) {
-			case *syntax.Stmt:
-				if node != within {
-					look(part, isGrep(part) || calls(part, "printf", "sed", "tr", "awk", "find", "jq"))
-					return false
-				}
-			case *syntax.Lit:
-				found = found || !expanded && escape.MatchString(part.Value)
-			case *syntax.SglQuoted:
-				found = found || !expanded && !part.Dollar && escape.MatchString(part.Value)
-			}
-			return true
-		})
-		if stmt, _ := within.(*syntax.Stmt); found && stmt != nil && calls(stmt, "echo") {
-			echoes = append(echoes, stmt.Cmd.(*syntax.CallExpr).Args[0])
-		} else if found {
-			elsewhere = true
-		}
-	}
-	look(file, false)
-	return echoes, elsewhere
-}
-
 // abandonsJob returns a statement that starts a job in a subshell, and does not wait for it there, or nil.
 func abandonsJob(file *syntax.File) (found *syntax.Stmt) {
 	var starters, waiters []string // functions
