@@ -6740,7 +6740,7 @@ type Trial struct {
 	LostTwiceUpTo uint64 `protobuf:"varint,40,opt,name=lost_twice_up_to,json=lostTwiceUpTo,proto3" json:"lost_twice_up_to,omitempty"`
 	// The length of its rounds' bakes, if its fault outlasts the usual one.
 	LongBakeMs int64 `protobuf:"varint,6300,opt,name=long_bake_ms,json=longBakeMs,proto3" json:"long_bake_ms,omitempty"`
-	// How many rounds it has lost, since its revert became due, that did not reach the newest commit.
+	// How many of its rounds have begun only because later commits had yet to be tried as its fix.
 	Overtaken     uint32 `protobuf:"varint,8600,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -145,6 +145,11 @@ func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) 
 	if existing := FindRevert(records(later), job.Culprit.Commit); err != nil || existing != "" {
 		return existing, nil, err
 	}
+	if job.OntoTriedTip {
+		if untried, err := m.changedFiles(ctx, src.Paths, line[len(line)-1], tip); err != nil || len(untried) > 0 {
+			return "", nil, cmp.Or(err, errMustWait)
+		}
+	}
 	if err := b.reportPossibleFixes(ctx, m, job, later); err != nil {
 		return "", nil, err
 	}

@@ -205,3 +205,22 @@ func TestAChangeOfBranchEndsIfTheTipIsTheSame(t *testing.T) {
 		t.Errorf("an earlier tip may still drop live commits (%v)", err)
 	}
 }
+
+func TestARevertWaitsForACommitThatItsRoundsHaveNotTried(t *testing.T) {
+	w := newRevertWorld(t)
+	w.service.Source.Paths = []string{"*.txt"}
+	job := w.job(w.change("b.txt", "bad"))
+	job.OntoTriedTip = true
+	w.onExtend = func() { w.change("c.txt", "fix") } // It comes just before the push.
+	if err := w.handOut(job); err != nil || w.reverts != nil {
+		t.Fatalf("the error is %v, and the controllers were told %v", err, w.reverts)
+	}
+	w.expectBranch("sound bad fix")
+
+	job.Later = []string{w.git("rev-parse", "HEAD")}
+	w.change("notes", "another team's")
+	if err := w.handOut(job); err != nil {
+		t.Fatal(err)
+	}
+	w.expectBranch("sound fix", job.Culprit.Commit)
+}

@@ -98,7 +98,7 @@ func checkForge(src *api.Source) error {
 		"source.forge.project must be the repository's path, such as corvane/search")
 	need(forge.Dashboard == "" || isPlainURL(forge.Dashboard), "source.forge.dashboard must be an http or https address without a login")
 	need(slices.Contains([]string{"", "merge", "squash", "rebase"}, forge.AutoMerge), "source.forge.auto_merge must be merge, squash or rebase")
-	need(forge.AutoMerge == "" || proposes, "source.forge.auto_merge has no use unless source.on_culprit is propose")
+	need(forge.AutoMerge == "" || RevertsCulprits(src), "source.forge.auto_merge has no use unless source.on_culprit is propose or revert")
 	need(forge.CallsPerHour >= minCallsPerHour, fmt.Sprintf("source.forge.calls_per_hour must be at least %d", minCallsPerHour))
 	return errors.Join(problems...)
 }

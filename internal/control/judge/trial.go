@@ -33,6 +33,9 @@ func Begin(e *Entry, coin uint64, now *api.Stamp) *api.Trial {
 		}
 	}
 	t.Open = proto.CloneOf(e.Next.Round)
+	if catchesUp := e.AwaitsFix && t.Open.Companion == "" && !t.Open.Whole; catchesUp || Outrun(e.Trial) {
+		t.Overtaken = min(t.Overtaken, roundsToCatchUp) + 1
+	}
 	t.Open.Coin, t.Open.Began = coin, now
 	return t
 }
@@ -88,7 +91,7 @@ func End(trial *api.Trial, outcome api.Round_Outcome, headSeq uint64, now *api.S
 func Free(trial *api.Trial, overtaken bool, by string, headSeq uint64, now *api.Stamp) *api.Trial {
 	t := copyOf(trial)
 	t.Held, t.Open, t.LostInARow, t.Freed, t.FreedBy = nil, nil, 0, now, by
-	if overtaken {
+	if t.Overtaken = 0; overtaken {
 		t.ReturnsAt = headSeq
 	}
 	return t

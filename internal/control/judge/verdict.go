@@ -13,9 +13,9 @@ import (
 const (
 	// lossesToName is how many rounds in a row a culprit must have lost, and how many more than it has passed.
 	lossesToName = 2
-	// lateCommits is how many of the commits that come after a revert is due are tried as its fix in any case. On a quiet branch
-	// that is all of them, and a busy one cannot put the revert off for ever.
-	lateCommits = 3
+	// Any commit may be a culprit's fix, so its revert waits until its rounds have reached the tip. A branch that outruns roundsToCatchUp
+	// of them is busy, and would put the revert off for ever. Only the first lateCommits after the revert became due are then waited for.
+	roundsToCatchUp, lateCommits = 4, 3
 )
 
 func (w *walk) decide(e *Entry) {
@@ -80,9 +80,37 @@ func (b *Branch) inTime(e *Entry) int {
 // FixesAfter returns the newest commit that is tried as a held commit's fix whatever it touches. Builders look for later ones.
 func (b *Branch) FixesAfter(e *Entry) string { return b.Commits[b.inTime(e)-1].Id }
 
+// Outrun reports whether the branch has moved too fast for a trial's rounds to reach its tip.
+func Outrun(t *api.Trial) bool {
+	return t.GetOvertaken() > roundsToCatchUp || t.GetOvertaken() == roundsToCatchUp && t.GetOpen() == nil
+}
+
+// AwaitsTip reports whether a culprit may be reverted only on top of commits that it has been tried with.
+func (e *Entry) AwaitsTip() bool { return e.Out && !Outrun(e.Trial) }
+
 // lastPossibleFix returns the newest position that a revert waits for.
 func (w *walk) lastPossibleFix(e *Entry) uint64 {
-	n := min(w.inTime(e)+lateCommits, len(w.Commits))
+	if e.AwaitsTip() {
+		return w.possibleFixAmong(e, len(w.Commits))
+	}
+	return w.possibleFixAmong(e, w.inTime(e)+lateCommits)
+}
+
+// worthARound returns the position that a round must reach to bring a revert nearer. That is not the tip, which on a busy branch has
+// never passed yet, but what was the tip when the last round ended.
+func (w *walk) worthARound(e *Entry) uint64 {
+	n := w.inTime(e) + lateCommits
+	if e.Convicted && e.AwaitsTip() {
+		for n < len(w.Commits) && (w.Commits[n].Seen.GetFleetMs() <= e.Trial.Last.GetEnded().GetFleetMs() || w.Commits[n-1].Seq <= e.Trial.LastLost.Reach) {
+			n++
+		}
+	}
+	return w.possibleFixAmong(e, n)
+}
+
+// possibleFixAmong returns the newest position that may be an entry's fix, among the first n commits and those that builders have named.
+func (w *walk) possibleFixAmong(e *Entry, n int) uint64 {
+	n = min(n, len(w.Commits))
 	for w.Commits[n-1].Seq > e.Seq && w.undoesOnlyWhatItLacked(e, w.Commits[n-1]) {
 		n--
 	}

@@ -20,6 +20,7 @@ type world struct {
 	// failsOn and failsToBuild say what is wrong with a tree. By default it crashes if it has a commit whose id begins with "bad".
 	failsOn      func(*host, tree) bool
 	failsToBuild func(tree) bool
+	buildFailure string
 	// needs has, for some commits, an earlier one without which git cannot apply it.
 	needs    map[string]string
 	reverted []string
@@ -47,7 +48,7 @@ func worldOn(r *rig) *world {
 		s.Source.OnCulprit, s.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, 10
 	})
 	w.failsWhen(tree.hasBad)
-	w.failsToBuild = func(tree) bool { return false }
+	w.failsToBuild, w.buildFailure = func(tree) bool { return false }, "exit status 1"
 	w.crashes = func(h *host, build string) bool { return w.failsOn(h, w.trees[build]) }
 	w.ownBuilder, w.afterStep = true, func() {
 		if w.watch(); w.Time%time.Second < step {
@@ -100,7 +101,7 @@ func (w *world) conflicts(job *api.ClaimCommitResponse) bool {
 func (w *world) finish(builder string, job *api.ClaimCommitResponse) {
 	make := func(t tree) (build, failure string) {
 		if w.failsToBuild(t) {
-			return "", "exit status 1"
+			return "", w.buildFailure
 		}
 		build = w.Publish(strings.Join(t, " "))
 		w.trees[build] = t
