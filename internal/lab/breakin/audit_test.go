@@ -6,9 +6,11 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
+	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
@@ -66,6 +68,13 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 	recorded("HoldCommit", "admin .*it is slow", "hold", commit, "--reason", "it is slow")
 	recorded("FreeCommit", "admin +freed", "free", commit)
 	recorded("Rebuild", "admin .*built again", "rebuild", commit)
+	devtest.Run(t, "git", "-C", repository, "-c", "user.name=Ann", "-c", "user.email=ann@example.com", "commit", "-q", "--amend", "--allow-empty", "-m", "Other")
+	amended := strings.TrimSpace(devtest.Run(t, "git", "-C", repository, "rev-parse", "HEAD"))
+	waittest.Poller(100*time.Millisecond, time.Minute)(t, "the rewritten tip", func() bool {
+		built, _ := f.admin.GetService(t.Context(), &api.GetServiceRequest{Service: "built"})
+		return len(built.GetWaitingTips()) > 0
+	})
+	recorded("AcceptTip", "admin +accepted "+amended[:7], "accept", amended)
 	recorded("Freeze", "admin +froze", "freeze", service, "--reason", "holiday")
 	recorded("Thaw", "admin +thawed", "thaw", service)
 	must(f.admin.SetSecret(t.Context(), &api.SetSecretRequest{Service: service, Name: "db", Value: []byte("hunter2")}))(t)
