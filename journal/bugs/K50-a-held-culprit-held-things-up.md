@@ -23,3 +23,5 @@ None.
 ## Tests
 
 `cli.TestACulpritThatIsLeftOutHoldsNothingUp`.
+
+**Later.** `where` now says `withdrawn`: see [one state for a commit](../one-state-for-a-commit.md).

@@ -24,3 +24,5 @@ Not tried: giving no answer at all while the leader is in doubt. That would hold
 
 A store whose connection broke ten seconds ago may have lost its disk, or may be connecting to a new leader. A chunk that nobody has read since it was written may be sound or spoilt. In each pair the leader has heard the same.
 To hold an open rollout for a lost store would roll sound builds back at their deadline, and make no second copy. `knownbugs/run M34` shows both.
+
+**Later.** Readiness got [a third value](../readiness-unknown.md).
