@@ -3242,7 +3242,9 @@ type GetCommitResponse struct {
 	// Why the commit is in that stage. The explanation says the same in words.
 	Reason CommitState_Reason `protobuf:"varint,8700,opt,name=reason,proto3,enum=fleetwave.v1.CommitState_Reason" json:"reason,omitempty"`
 	// The hosts that run a build whose commits are not known, and which may have this one. They are not among live_hosts.
-	UnknownHosts  uint32 `protobuf:"varint,8701,opt,name=unknown_hosts,json=unknownHosts,proto3" json:"unknown_hosts,omitempty"`
+	UnknownHosts uint32 `protobuf:"varint,8701,opt,name=unknown_hosts,json=unknownHosts,proto3" json:"unknown_hosts,omitempty"`
+	// If the release lacks earlier commits: the commit that was really built, as in Release.
+	BuiltFrom     string `protobuf:"bytes,8702,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3443,6 +3445,13 @@ func (x *GetCommitResponse) GetUnknownHosts() uint32 {
 		return x.UnknownHosts
 	}
 	return 0
+}
+
+func (x *GetCommitResponse) GetBuiltFrom() string {
+	if x != nil {
+		return x.BuiltFrom
+	}
+	return ""
 }
 
 type CommitInStage struct {
@@ -8957,7 +8966,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\x9e\a\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xbe\a\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
@@ -8989,7 +8998,9 @@ const file_control_proto_rawDesc = "" +
 	"\x05lacks\x18\x88\x04 \x03(\tR\x05lacks\x126\n" +
 	"\treturning\x18\xd4/ \x01(\v2\x17.fleetwave.v1.SomeHostsR\treturning\x129\n" +
 	"\x06reason\x18\xfcC \x01(\x0e2 .fleetwave.v1.CommitState.ReasonR\x06reason\x12$\n" +
-	"\runknown_hosts\x18\xfdC \x01(\rR\funknownHosts\"\x97\x01\n" +
+	"\runknown_hosts\x18\xfdC \x01(\rR\funknownHosts\x12\x1e\n" +
+	"\n" +
+	"built_from\x18\xfeC \x01(\tR\tbuiltFrom\"\x97\x01\n" +
 	"\rCommitInStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +

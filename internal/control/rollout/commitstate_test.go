@@ -115,7 +115,7 @@ func TestTheCommitThatWasReallyBuiltIsShownAndCanBeLookedUp(t *testing.T) {
 		t.Fatalf("the status is %v", status)
 	}
 	where, err := w.leader.WhereInAll(w.Stamp(), w.Services(), status.StableBuiltFrom)
-	if err != nil || where.Commit.Id != "sound" || !slices.Equal(where.Lacks, []string{"slow"}) {
+	if err != nil || where.Commit.Id != "sound" || !slices.Equal(where.Lacks, []string{"slow"}) || where.BuiltFrom != status.StableBuiltFrom {
 		t.Errorf("the answer is %v, %v", where, err)
 	}
 	if held := status.Held[0].State; held.Stage != "held" || held.Reason != api.CommitState_REASON_HELD {

@@ -190,6 +190,9 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	if len(found.Lacks) > 0 {
 		t.addf("Without", "%s: that release lacks these earlier commits, which are held", fleet.ShortIDs(found.Lacks))
 	}
+	if found.BuiltFrom != "" {
+		t.addf("Built as", "%s, which the repository has under refs/fleetwave/", short(found.BuiltFrom))
+	}
 	if found.ForgeTrouble != "" {
 		t.add("Forge", found.ForgeTrouble)
 	}

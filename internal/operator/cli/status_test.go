@@ -25,3 +25,11 @@ func TestNewSettingsMoveNoBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestSettingsAreNotSaidToRollOutByThemselvesInAFreeze(t *testing.T) {
+	for frozen, want := range map[bool]string{false: "which will roll out by themselves", true: "which wait until the service is thawed"} {
+		if said := describePending(&api.PendingSettings{RollOut: true, Frozen: frozen}); !strings.HasSuffix(said, want) {
+			t.Errorf("with frozen %v, it says: %s", frozen, said)
+		}
+	}
+}

@@ -65,6 +65,8 @@ const trafficTones = {good: 'good', bad: 'bad', undecided: 'idle'};
 
 const note = (tone, title, why) => h('div.note.' + tone, h('span', h('b', title), why && h('span.why', sentence(why))));
 
+const whenSettingsGo = ({rollOut, frozen}) => !rollOut ? 'with the next build' : frozen ? 'once the service is thawed' : 'by itself';
+
 function liveNotes(status, problems, now) {
   const left = status.waitingUntilFleetMs - now.fleetMs, {service, waitingFor, pendingSettings: settings} = status;
   const [, what = waitingFor, why] = waitingFor.match(/^([^:(]*): (.*)$/s) ?? [];
@@ -76,7 +78,7 @@ function liveNotes(status, problems, now) {
       left > 0 && h('small', `${duration(left)} at most`)),
     traffic && note(trafficTones[traffic], `The verdict from the traffic is ${traffic}`, evidence),
     settings && !settings.withdrawnWith && note('busy', `Revision ${settings.revision} of the settings is pending`,
-      `It changes ${settings.changes.join(', ')}, and goes out ${settings.rollOut ? 'by itself' : 'with the next build'}.`),
+      `It changes ${settings.changes.join(', ')}, and goes out ${whenSettingsGo(settings)}.`),
   ];
 }
 
