@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/subtle"
 	"encoding/base32"
 	"fmt"
 	"slices"
@@ -25,21 +26,39 @@ func (c control) SetSecret(ctx context.Context, req *api.SetSecretRequest) (*api
 		return nil, wire.Refusal(connect.CodeInvalidArgument,
 			fmt.Errorf("a secret's value must have between 1 and %d bytes, besides the end of its line", fleet.MaxSecretBytes))
 	}
+	same := c.versionWithValue(termOf(ctx), req)
 	command := func(s seed) *api.Command {
 		secret := &api.Secret{
 			Service: req.Service, Name: req.Name, Id: secretID(s, req), Binary: !isPlainText(req.Value),
 		}
 		c.Identity.Authority().EncryptSecret(secret, req.Value)
-		return &api.Command{Key: req.Key, RollOut: req.RollOut, Receipt: &api.OrderReceipt{Salt: s.salt}, Kind: &api.Command_SetSecret{SetSecret: secret}}
+		return &api.Command{
+			Key: req.Key, RollOut: req.RollOut, Retry: req.Retry, SameSecret: same,
+			Receipt: &api.OrderReceipt{Salt: s.salt}, Kind: &api.Command_SetSecret{SetSecret: secret},
+		}
 	}
 	return orderWithSeed(ctx, c, command, func(s seed) (*api.SetSecretResponse, error) { return setSecret(ctx, req, command(s)) })
+}
+
+// versionWithValue returns the id of a secret's newest version if that has the value in a request, and is empty otherwise.
+func (c control) versionWithValue(t *term, req *api.SetSecretRequest) string {
+	var newest *api.Secret
+	t.locked(func() { newest = fleet.NewestSecret(t.state.Secrets(), req.Service, req.Name) })
+	if newest == nil {
+		return ""
+	}
+	value, err := c.Identity.Authority().DecryptSecret(newest, c.Identity.MemberList().GetKeys())
+	if err != nil || subtle.ConstantTimeCompare(value, req.Value) != 1 {
+		return ""
+	}
+	return newest.Id
 }
 
 func setSecret(ctx context.Context, req *api.SetSecretRequest, cmd *api.Command) (*api.SetSecretResponse, error) {
 	return orderThenRead(ctx, cmd, func(t *term, result state.Result) (*api.SetSecretResponse, uint64, error) {
 		// A receipt that 0.2.0 has stored has no version.
 		newest := fleet.NewestSecret(t.state.Secrets(), req.Service, req.Name)
-		answer := &api.SetSecretResponse{Version: cmp.Or(result.SecretVersion, newest.GetVersion())}
+		answer := &api.SetSecretResponse{Version: cmp.Or(result.SecretVersion, newest.GetVersion()), Unchanged: result.SecretUnchanged}
 		named := func(ref *api.SecretRef) bool { return ref.Name == req.Name }
 		if svc, err := t.state.Service(req.Service); err == nil && slices.ContainsFunc(fleet.SecretRefs(svc.Spec.Run), named) {
 			answer.PendingSettings = svc.PendingSettings()

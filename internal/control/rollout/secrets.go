@@ -1,62 +1,38 @@
 package rollout
 
 import (
-	"slices"
-
-	"github.com/RoaringBitmap/roaring/v2"
+	"cmp"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// secretEvidence is what the hosts have shown of a rollout's new secrets. Whether those outlast its rollback depends on that.
-type secretEvidence struct {
-	rollout string
-	// Each new secret's id is in one of these two. It is working once a host that has it has been healthy.
-	untried, working []string
-	// seen are the healthy hosts that have been looked at.
-	seen                       *roaring.Bitmap
-	someHealthy, mostlyHealthy bool
-}
-
-func (e *secretEvidence) observe(p *progress) {
-	if e.rollout != p.Id {
-		*e = secretEvidence{rollout: p.Id, seen: roaring.New()}
-		former := fleet.SecretRefs(p.Previous.GetRun())
-		for _, ref := range fleet.SecretRefs(p.Release.Run) {
-			if !slices.ContainsFunc(former, func(old *api.SecretRef) bool { return old.Id == ref.Id }) {
-				e.untried = append(e.untried, ref.Id)
-			}
+// rotateSecrets starts the rotation of the first stage that can have one, or says what one is waiting for. It is empty if none is due.
+// New versions go first, so that code is not tried with a password that may have been revoked. But after a failed try other code has a turn,
+// since the stage's own may be what is broken.
+func (t *train) rotateSecrets(svc *state.Service) (d decision, goFirst bool) {
+	for _, due := range t.state.DueRotations(svc) {
+		newest := due.Changes[len(due.Changes)-1]
+		gathering := waitf("further changes, before the new secrets roll out").until(fleet.Millis(newest.Made.FleetMs) + settingsPause)
+		last := svc.LastTry(due.Stage, newest)
+		retry := pauseBeforeSettingsRetry(svc, newest, last)
+		if last != nil { // Its tries would otherwise begin the pause again each time.
+			retry = cmp.Or(t.pauseForBaseline(svc, due.Stage), retry)
+		}
+		switch held := t.lacksHosts(svc, due.Stage, false); {
+		case fleet.SharesDataUnasked(svc.Spec, svc.StableIn(due.Stage).Run):
+			d.wait = cmp.Or(d.wait, waitf("its file to state run.replace"))
+		case held.what != "":
+			d.wait = cmp.Or(d.wait, held)
+		case t.now() < gathering.ends:
+			return decision{wait: gathering}, true
+		case t.now() < retry.ends:
+			d.wait = cmp.Or(d.wait, retry)
+		default:
+			rotate := &api.Rotate{Stage: uint32(due.Stage), Revision: svc.SettingsRevision}
+			return decision{command: &api.Command{Kind: &api.Command_Rotate{Rotate: rotate}}}, last != svc.Latest()
 		}
 	}
-	if len(p.Waves) == 0 {
-		return
-	}
-	if len(e.untried) > 0 {
-		for hosts := roaring.AndNot(p.healthy, e.seen).Iterator(); hosts.HasNext() && len(e.untried) > 0; {
-			e.noteWorking(fleet.SecretsOn(p.Release.Run, p.state.Host(hosts.Next())))
-		}
-		e.seen.Or(p.healthy)
-	}
-	e.someHealthy = e.someHealthy || !p.healthy.IsEmpty()
-	allTold := state.InLastWave(p.Rollout) && !p.waiting.Intersects(p.present)
-	most := !p.healthy.IsEmpty() && 2*count(p.healthy) >= count(p.present)
-	e.mostlyHealthy = e.mostlyHealthy || allTold && most && len(e.untried) == 0
-}
-
-func (e *secretEvidence) noteWorking(refs []*api.SecretRef) {
-	for _, ref := range refs {
-		if slices.Contains(e.untried, ref.Id) {
-			e.working = append(e.working, ref.Id)
-			e.untried = slices.DeleteFunc(e.untried, func(id string) bool { return id == ref.Id })
-		}
-	}
-}
-
-func (e *secretEvidence) addTo(cmd *api.Command, svc *state.Service) {
-	cmd.WorkingSecrets, cmd.SomeHealthy, cmd.MostlyHealthy = nil, false, false
-	if e.rollout == svc.Running().GetId() {
-		cmd.WorkingSecrets, cmd.SomeHealthy, cmd.MostlyHealthy = e.working, e.someHealthy, e.mostlyHealthy
-	}
+	return d, false
 }

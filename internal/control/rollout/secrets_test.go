@@ -10,29 +10,35 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-func TestOneSilentHostDoesNotBringTheOldSecretBack(t *testing.T) {
-	// If only the silent host gets the secret, nothing has shown that it works.
-	for region, want := range map[string]string{"a": "new", "c": "old"} {
-		r := newRig(t, 3, &api.Policy{WavesPercent: []float64{100}})
-		hold := func(id string) {
-			r.Must(&api.Command{Kind: &api.Command_SetSecret{SetSecret: &api.Secret{Service: service, Name: "db", Id: id}}})
+func setPassword(r *rig, id string) {
+	r.Must(&api.Command{RollOut: true, Kind: &api.Command_SetSecret{SetSecret: &api.Secret{Service: service, Name: "db", Id: id}}})
+}
+
+func TestTheLeaderTakesASecretThroughAFreezeAndAShutGate(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{WavesPercent: []float64{100}})
+	setPassword(r, "old")
+	spec := proto.CloneOf(r.Svc().Spec)
+	spec.Run.Secrets = map[string]*api.SecretRef{"PASSWORD": {Name: "db"}}
+	r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: proto.CloneOf(spec)}})
+	r.ending(r.ship("v1"))
+	first := &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: []string{"a"}}}}
+	spec.Stages = []*api.RolloutStage{{Name: "first", Hosts: first}, {Name: "rest", Approval: true}}
+	r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	r.ending(r.ship("v2"))
+	builds := []string{r.Svc().StableIn(0).Build, r.Svc().StableIn(1).Build}
+
+	r.Must(&api.Command{By: "ann", Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "a holiday"}}})
+	setPassword(r, "typo")
+	r.runFor(time.Second)
+	setPassword(r, "new")
+	before := len(r.Svc().Rollouts)
+	r.runFor(time.Minute)
+	for stage, build := range builds {
+		if stable := r.Svc().StableIn(stage); stable.Build != build || fleet.SecretRefs(stable.Run)[0].Id != "new" {
+			t.Errorf("stage %d runs %v", stage, stable)
 		}
-		hold("old")
-		spec := proto.CloneOf(r.Svc().Spec)
-		spec.Run.Overrides = []*api.Override{{
-			Hosts:   &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: []string{region}}}},
-			Secrets: map[string]*api.SecretRef{"PASSWORD": {Name: "db"}},
-		}}
-		r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
-		r.ending(r.ship("v1"))
-		r.hosts[2].dead = true
-		hold("new")
-		bad := r.ship("v2")
-		r.runFor(10 * time.Second)
-		r.order(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
-		r.ending(bad)
-		if got := fleet.SecretRefs(r.Svc().Stable().Run)[0].Id; got != want {
-			t.Errorf("with a secret for region %s, hosts have the %s one", region, got)
-		}
+	}
+	if got := len(r.Svc().Rollouts) - before; got != 2 || builds[0] == builds[1] {
+		t.Errorf("there have been %d rollouts", got)
 	}
 }

@@ -39,7 +39,9 @@ func (svc *Service) summarise() recordSummary {
 	return recorded
 }
 
-func sameFile(a, b *api.Run) bool { return proto.Equal(unpinned(a), unpinned(b)) }
+func sameFile(a, b *api.Run) bool {
+	return proto.Equal(fleet.WithoutVersions(a), fleet.WithoutVersions(b))
+}
 
 // hasChange reports whether a release, which may be nil, has what a change asks for.
 func hasChange(r *api.Release, c *api.SettingsChange) bool {
@@ -172,8 +174,7 @@ func (s *State) queueSecretsSetAfterLoss(svc *Service) {
 		isNewest := secret.SetAfterLoss && secret == fleet.NewestSecret(s.data.Secrets, svc.Name(), secret.Name)
 		if isNewest && secret.ForgeUrl == "" && svc.changeOf(secret.Id) == nil {
 			svc.SettingsRevision++
-			s.enqueue(svc, &api.Command{By: secret.SetBy, RollOut: !secret.Held},
-				&api.SettingsChange{Secret: &api.SecretRef{Name: secret.Name, Version: secret.Version, Id: secret.Id}})
+			s.enqueue(svc, secret.SetBy, &api.SettingsChange{Secret: &api.SecretRef{Name: secret.Name, Version: secret.Version, Id: secret.Id}, Held: secret.Held})
 		}
 	}
 }

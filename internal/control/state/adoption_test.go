@@ -108,9 +108,8 @@ func TestKeepLeadsWhereTheLostOrdersWouldHave(t *testing.T) {
 				for _, word := range []string{"v1", "v2", "next"} {
 					words[l.Publish(word)] = word
 				}
-				for thawIfFrozen(l); l.Svc().DueChanges() != nil; {
-					l.Must(succeed(settingsOpened(l), 3))
-				}
+				thawIfFrozen(l)
+				settled(l)
 				r := l.Svc().Stable()
 				if got := words[r.Build] + "/" + r.Run.Secrets["PASSWORD"].Id + "/" + r.Run.Env["MODE"]; got != story.want {
 					t.Errorf("hosts end on %s, and not %s", got, story.want)
@@ -149,6 +148,8 @@ func TestASecretThatIsSetForAForgottenServiceRollsOut(t *testing.T) {
 		}
 		l.Must(apply)
 		kept(l, last)
+		l.Publish("v1")
+		settled(l)
 		shipped(l, "v2")
 		wantRunning(l, want)
 	}

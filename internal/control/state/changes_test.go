@@ -14,12 +14,13 @@ import (
 func TestAVersionOfASecretThatHasBeenReplacedNeverRollsOut(t *testing.T) {
 	l := withPasswords(t)
 	l.Must(setSecret("main", "main-2"))
-	carrier := opened(l, "bad")
+	carrier := settingsOpened(l)
 	l.Must(setSecret("main", "main-3"))
-	l.Must(fail(carrier, api.Cause_CAUSE_VERDICT))
+	l.Must(fail(carrier, api.Cause_CAUSE_STALLED))
+	l.Must(succeed(settingsOpened(l), 3))
 	for i := range 10 {
 		shipped(l, fmt.Sprint("good-", i))
-		if got := l.Svc().Stable().Run.Secrets["PASSWORD"].Id; got != "main-3" || l.Svc().DueChanges() != nil {
+		if got := l.Svc().Stable().Run.Secrets["PASSWORD"].Id; got != "main-3" || isDue(l) {
 			t.Fatalf("after %d successes hosts have %s, and %v is due", i+1, got, l.Svc().DueChanges())
 		}
 	}
@@ -59,6 +60,7 @@ func TestARollbackTakesNeitherASecretNorALaterFileWithIt(t *testing.T) {
 	opened(l, "v2")
 	applyEnv(l, "MODE", "second")
 	l.Must(rollback())
+	l.Must(succeed(settingsOpened(l), 3))
 	opened(l, "v3")
 	if run := l.Svc().Running().Release.Run; run.Env["MODE"] != "second" || run.Secrets["PASSWORD"].Id != "main-2" {
 		t.Errorf("the next rollout has %v", run)
@@ -134,7 +136,7 @@ func TestAChangeThatHadSucceededOutlivesARejectedSuccessor(t *testing.T) {
 	first := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"h1"}}}}
 	spec.Stages = []*api.RolloutStage{{Name: "first", Hosts: first}, {Name: "rest"}}
 	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
-	l.Must(setSecret("main", "good"))
+	rotated(l, "good")
 	shipped(l, "v2")
 	sequence := l.Svc().Stable().Sequence
 	typo := setSecret("main", "typo")
@@ -142,7 +144,7 @@ func TestAChangeThatHadSucceededOutlivesARejectedSuccessor(t *testing.T) {
 	l.Must(typo)
 	l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
 
-	// The build v2 is bad in the second stage, so the good password waits again.
+	// The build v2 is bad in the second stage, which leaves the good password alone.
 	later := l.Must(&api.Command{Kind: &api.Command_EnterStage{EnterStage: &api.EnterStage{Stage: 1, Sequence: sequence}}}).Rollout
 	l.Must(open(later, 0))
 	l.Must(fail(later, api.Cause_CAUSE_VERDICT))
@@ -169,11 +171,8 @@ func TestBadFilesDoNotTakeASecretWithThemThatOnlyTheyUse(t *testing.T) {
 	l.Must(setSecret("new", "new-1"))
 	for _, mode := range []string{"bad", "worse"} {
 		useNewSecret(l, mode)
-		for range 2 { // with the secret's change, and by itself
-			l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
-		}
-		if due := l.Svc().DueChanges(); due != nil {
-			t.Fatalf("%v is still due", due)
+		if l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT)); isDue(l) {
+			t.Fatalf("one of %v is still due", l.Svc().Changes)
 		}
 	}
 	useNewSecret(l, "good")

@@ -27,7 +27,7 @@ func valuesOf(spec *api.Service) map[string]string {
 	values := fileValues{}
 	spec = proto.CloneOf(spec)
 	if run := spec.Run; run != nil {
-		for key, text := range fleet.DescribeVariables(unpinned(run)) {
+		for key, text := range fleet.DescribeVariables(fleet.WithoutVersions(run)) {
 			values["run."+key] = text
 		}
 		for _, override := range run.Overrides {

@@ -38,9 +38,9 @@ func TestAVersionThatARestoreHasLostKeepsItsNumber(t *testing.T) {
 func TestTheSecretOfAReleaseAtAGateIsKept(t *testing.T) {
 	l := withPasswords(t)
 	inStages(l, 2)
+	shipped(l, "v2")
 	rotated(l, "main-2")
-	holdSecret(l, "main-3")
-	l.Must(abortOrder(baking(l, "v2"))) // The first stage's copy of the release now has main-3.
+	rotated(l, "main-3")
 	if l.Must(setSecret("main", "main-4")); !strings.Contains(secretIDs(l.Secrets()), l.Svc().Stages[1].Waiting[0].Release.Run.Secrets["PASSWORD"].Id) {
 		t.Errorf("%v waits, and the controllers keep %s", l.Svc().Stages[1].Waiting[0], secretIDs(l.Secrets()))
 	}

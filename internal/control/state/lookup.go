@@ -144,8 +144,6 @@ func (svc *Service) justRolledBack(now time.Duration) (rollouts []*api.Rollout) 
 	return rollouts
 }
 
-func (s *State) justRolledBack(svc *Service) []*api.Rollout { return svc.justRolledBack(s.now()) }
-
 // newestToUndo refuses to go back to a release again, if a rollback has only just gone there and something has shipped since.
 func (l lookup) newestToUndo(to string) (string, error) {
 	back, bad, err := l.svc.wayBackTo(to)

@@ -257,7 +257,7 @@ func (s *State) keepBuild(svc *Service, cmd *api.Command, prefix string, last *a
 	if err != nil {
 		return err
 	}
-	release, changes := &api.Release{Build: build.Id, SizeBytes: build.SizeBytes}, svc.waitingChanges()
+	release, changes := &api.Release{Build: build.Id, SizeBytes: build.SizeBytes}, svc.comingChanges()
 	if err := svc.checkNotWithdrawn(last, release); err != nil {
 		return err
 	}

@@ -22,7 +22,8 @@ func TestKeepAdoptsAFileWhoseSecretsAreNewerThanTheBackup(t *testing.T) {
 	if svc := l.Svc(); svc.Goal.StatedDrainMs != 90_000 || svc.PendingSettings() != nil {
 		t.Fatalf("the goal states a drain of %d ms, and the settings that wait are %v", svc.Goal.StatedDrainMs, svc.PendingSettings())
 	}
-	l.Must(setSecret("main", "set again"))
+	l.Publish("v2")
+	rotated(l, "set again")
 	shipped(l, "v3")
 	wantRunning(l, "v3/set again")
 }
@@ -66,6 +67,7 @@ func TestASecretThatIsSetBeforeKeepIsNewerThanAllThatHostsHave(t *testing.T) {
 		})
 		l.Must(setSecret("main", "new"))
 		kept(l, last)
+		settled(l)
 		shipped(l, "v2")
 		wantRunning(l, "v2/new")
 		if now := l.Svc().Stable().Run; !fleet.HasOlderSecret(last.Stable.Run, now) || l.Svc().PendingSettings() != nil {

@@ -112,6 +112,9 @@ func (o *randomOperator) checkPassword(cmd *api.Command) {
 
 func (o *randomOperator) checkGoal() {
 	goal := o.svc().Goal
+	if r := o.svc().Running(); r != nil {
+		o.require(fleet.IsRotation(r) || fleet.NewVersions(r) == nil, "a rollout changes code and secrets: %v", r)
+	}
 	o.require(!fleet.HasOlderSecret(goal.Fallback.GetRun(), goal.Stable.GetRun()), "hosts fall back from %v to %v", goal.Stable, goal.Fallback)
 	for i := range o.svc().Stages {
 		r := o.svc().StableIn(i)
@@ -192,6 +195,11 @@ func (o *randomOperator) act() {
 func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
 func (o *randomOperator) rollOutSettings() {
+	for stage := range o.svc().Stages {
+		if o.order(&api.Command{Kind: &api.Command_Rotate{Rotate: &api.Rotate{Stage: uint32(stage), Revision: o.svc().SettingsRevision}}}) {
+			o.advance()
+		}
+	}
 	o.order(thawOf(true))
 	o.order(&api.Command{Kind: &api.Command_RollOutSettings{RollOutSettings: o.svc().SettingsRevision}})
 	o.advance()

@@ -120,7 +120,7 @@ func (s *State) Answered(cmd *api.Command) (Result, bool) {
 		return Result{Err: reject(Conflict, "the order with the key %q was carried out long ago, and its rollout %s is no longer on record: "+
 			"to give it again, use a new key", cmd.Key, r.Rollout)}, true
 	}
-	return Result{Rollout: r.Rollout, SecretVersion: r.SecretVersion}, true
+	return Result{Rollout: r.Rollout, SecretVersion: r.SecretVersion, SecretUnchanged: r.SecretUnchanged}, true
 }
 
 func (s *State) hasRollout(id string) bool {
@@ -195,7 +195,7 @@ func (s *State) keepReceipt(r *api.OrderReceipt, result Result) {
 	if r == nil {
 		return
 	}
-	r.Rollout, r.SecretVersion = result.Rollout, result.SecretVersion
+	r.Rollout, r.SecretVersion, r.SecretUnchanged = result.Rollout, result.SecretVersion, result.SecretUnchanged
 	if rejection, ok := result.Err.(*Rejection); ok {
 		r.RejectionKind, r.Rejection = uint32(rejection.Kind), rejection.Message
 		r.Service, r.Applied, r.Node = "", nil, nil // They may be of any size.

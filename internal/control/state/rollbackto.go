@@ -20,7 +20,7 @@ func (s *State) rollBackTo(svc *Service, cmd *api.Command, req *api.RollbackRequ
 	}
 	passedEveryStage := svc.passedEveryStage(target)
 	f := svc.faultSince(target, bad)
-	if err := cmp.Or(s.checkNoneNewer(svc, req.Rollout, bad), s.checkReturns(svc, cmd, f), s.checkWayBack(svc, target, passedEveryStage)); err != nil {
+	if err := cmp.Or(s.checkNoneNewer(svc, req.Rollout, bad), s.checkReturns(svc, f), s.checkWayBack(svc, target, passedEveryStage)); err != nil {
 		return nil, err
 	}
 	for i := range svc.Stages {
@@ -126,7 +126,7 @@ func (s *State) checkWayBack(svc *Service, target *api.Release, passedEveryStage
 	if b := svc.Build(target.Build); b == nil || !held(b) {
 		return reject(Conflict, "no store has build %s any more: choose another, or ship its files", fleet.Short(target.Build))
 	}
-	for _, ref := range fleet.SecretRefs(s.withNewestSecrets(svc, target, svc.Stable(), nil).Run) {
+	for _, ref := range fleet.SecretRefs(s.withNewestSecrets(svc, target, svc.Stable()).Run) {
 		if s.secret(ref.Id) == nil && versionIn(svc.Stable().Run, ref.Name).GetId() != ref.Id {
 			return reject(Conflict, "that release needs the secret %s, of which no usable version is kept: run `fleetwave secret set %s %[1]s` first", ref.Name, svc.Name())
 		}
@@ -149,6 +149,6 @@ func (svc *Service) faultSince(target *api.Release, bad *api.Rollout) fault {
 		}
 	}
 	f.newBuild = f.origin.Build != target.Build
-	f.changes = withoutSecrets(svc.changesIn(target.Sequence, bad.Release))
+	f.changes = svc.changesIn(target.Sequence, bad.Release)
 	return f
 }

@@ -3,28 +3,30 @@ package state_test
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 )
 
+// holdSecret leaves a version of the secret main as `secret set --hold` did until version 0.4.0.
 func holdSecret(l *Log, id string) {
-	cmd := setSecret("main", id)
-	cmd.RollOut = false
-	l.Must(cmd)
+	l.Must(setSecret("main", id))
+	changes := l.Svc().Changes
+	changes[len(changes)-1].Held = true
+	encoded, _ := l.Snapshot()
+	restored, err := state.Restore(encoded)
+	if err != nil {
+		l.T.Fatal(err)
+	}
+	l.State = restored
+	l.Derive()
 }
 
 func baking(l *Log, build string) string {
 	rollout := opened(l, build)
 	l.Must(reach(rollout, 0))
 	return rollout
-}
-
-// partlyHealthy is an order that comes while one silent host keeps the last wave from being reached.
-func partlyHealthy(order *api.Command, secret string) *api.Command {
-	order.WorkingSecrets, order.MostlyHealthy = []string{secret}, true
-	return order
 }
 
 // shippedAgain ships a build as the command does.
@@ -38,47 +40,6 @@ func shippedAgain(l *Log, build string) {
 
 func abortOrder(rollout string) *api.Command {
 	return &api.Command{By: "ann", Kind: &api.Command_Steer{Steer: &api.SteerRequest{Rollout: rollout, Action: api.SteerRequest_ACTION_ABORT}}}
-}
-
-func TestHostsKeepTheSecretOfARolloutThatAnOperatorEnds(t *testing.T) {
-	for _, end := range []func(string) *api.Command{
-		func(string) *api.Command { return rollback() },
-		func(string) *api.Command { return rollbackBy(&api.RollbackRequest{To: BuildID("v1")}) },
-		abortOrder,
-	} {
-		l := withPasswords(t)
-		holdSecret(l, "main-2")
-		l.Must(end(opened(l, "never healthy")))
-		if wantRunning(l, "v1/main-1"); l.Svc().DueChanges() != nil {
-			t.Error("a secret with which no host got healthy is due")
-		}
-		l.Time += time.Hour
-		l.Must(end(baking(l, "v2")))
-		wantRunning(l, "v1/main-2")
-		if kept := l.Svc().Latest().KeptRevisions; !slices.Equal(kept, []uint32{l.Svc().SettingsRevision}) {
-			t.Errorf("the rollout says that hosts keep the revisions %v", kept)
-		}
-		l.Must(rollbackBy(&api.RollbackRequest{Secret: "main"}))
-		wantRunning(l, "v1/main-1")
-
-		l = withPasswords(t)
-		holdSecret(l, "main-2")
-		l.Must(partlyHealthy(end(opened(l, "v2")), "main-2"))
-		wantRunning(l, "v1/main-2")
-	}
-}
-
-func TestAHeldSecretThatHasWorkedOutlastsAVerdictOnItsBuild(t *testing.T) {
-	for _, cause := range []api.Cause{api.Cause_CAUSE_VERDICT, api.Cause_CAUSE_STALLED} {
-		l := withPasswords(t)
-		holdSecret(l, "main-2")
-		if l.Must(fail(opened(l, "never healthy"), cause)); l.Svc().DueChanges() != nil {
-			t.Error("a secret with which no host got healthy is due")
-		}
-		l.Must(fail(baking(l, "v2"), cause))
-		l.Must(succeed(settingsOpened(l), 3))
-		wantRunning(l, "v1/main-2")
-	}
 }
 
 func TestShippingTheStableBuildAgainLeavesWhatIsHeld(t *testing.T) {
@@ -121,40 +82,6 @@ func TestALaterStagesVerdictOnABuildLeavesTheFirstAtItsAddress(t *testing.T) {
 	}
 }
 
-func TestASecretThatOnlyAnEarlyWaveHadGoesOnInWaves(t *testing.T) {
-	for _, reached := range []bool{false, true} {
-		l := withPasswords(t)
-		if err := applyChanged(l, func(spec *api.Service) { spec.Policy.WavesPercent = []float64{30, 100} }); err != nil {
-			t.Fatal(err)
-		}
-		holdSecret(l, "main-2")
-		order := rollback()
-		if reached {
-			baking(l, "v2")
-		} else {
-			opened(l, "v2")
-			order.WorkingSecrets = []string{"main-2"}
-		}
-		l.Must(order)
-		if wantRunning(l, "v1/main-1"); len(l.Svc().DueChanges()) != 1 {
-			t.Errorf("the changes are %v", l.Svc().Changes)
-		}
-	}
-}
-
-func TestAHeldSecretThatTheFirstStageKeepsGoesOnToTheOthers(t *testing.T) {
-	l := withPasswords(t)
-	inStages(l, 2)
-	shipped(l, "v2")
-	holdSecret(l, "main-2")
-	shipped(l, "v3")
-	l.Must(rollback())
-	l.Must(thawOf(true))
-	l.Must(succeed(settingsOpened(l), 3))
-	l.Must(succeed(entered(l, 1, l.Svc().Stable().Sequence), 3))
-	wantRunning(l, "v2/main-2", "v2/main-2")
-}
-
 func TestANewSecretNeverReachesAHostThatAFileHasShutOut(t *testing.T) {
 	onlyFor := func(regions ...string) func(*api.Run) {
 		return func(run *api.Run) {
@@ -171,8 +98,8 @@ func TestANewSecretNeverReachesAHostThatAFileHasShutOut(t *testing.T) {
 				l.T.Errorf("the service has %v", pending)
 			}
 			shipped(l, "v2")
-			if len(l.SecretsFor(l.Node("h1"), ServiceName, []string{"new"})) != 1 || l.Svc().PendingSettings() != nil {
-				l.T.Errorf("the secret has not gone out with the file: %v", l.Svc().Stable())
+			if settled(l); len(l.SecretsFor(l.Node("h1"), ServiceName, []string{"new"})) != 1 || l.Svc().PendingSettings() != nil {
+				l.T.Errorf("the secret has not followed the file: %v", l.Svc().Stable())
 			}
 		},
 		"the file is aborted": func(l *Log) {
@@ -182,12 +109,8 @@ func TestANewSecretNeverReachesAHostThatAFileHasShutOut(t *testing.T) {
 		},
 		"the file is baking": func(l *Log) {
 			l.Must(setSecret("main", "new"))
-			running := baking(l, "v2")
-			rejected(l, rollback(), "leaves out")
-			rejected(l, abortOrder(running), "ship --build")
-			if shippedAgain(l, "v1"); len(l.SecretsFor(l.Node("h1"), ServiceName, []string{"new"})) != 1 || l.Svc().PendingSettings() != nil {
-				l.T.Errorf("the remedy leads to %v", l.Svc().Stable())
-			}
+			baking(l, "v2")
+			l.Must(rollback())
 		},
 		"the file is rolled back": func(l *Log) {
 			v2 := shipped(l, "v2")
@@ -199,7 +122,9 @@ func TestANewSecretNeverReachesAHostThatAFileHasShutOut(t *testing.T) {
 			inStages(l, 2)
 			l.Must(setSecret("main", "new"))
 			shipped(l, "v2")
-			l.Must(fail(entered(l, 1, l.Svc().Stable().Sequence), api.Cause_CAUSE_VERDICT))
+			sequence := l.Svc().Stable().Sequence
+			settled(l)
+			l.Must(fail(entered(l, 1, sequence), api.Cause_CAUSE_VERDICT))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -209,8 +134,8 @@ func TestANewSecretNeverReachesAHostThatAFileHasShutOut(t *testing.T) {
 			shipped(l, "v1")
 			applyRun(l, false, onlyFor("a"))
 			story(l)
-			if got := l.SecretsFor(l.Node("h2"), ServiceName, []string{"new"}); got != nil || l.Svc().DueChanges() != nil {
-				t.Errorf("the host gets %v, and %v are due", got, l.Svc().DueChanges())
+			if got := l.SecretsFor(l.Node("h2"), ServiceName, []string{"new"}); got != nil || isDue(l) {
+				t.Errorf("the host gets %v, and the changes are %v", got, l.Svc().Changes)
 			}
 		})
 	}
@@ -224,27 +149,28 @@ func TestAHeldChangeLeavesAnEarlierOneToRollOut(t *testing.T) {
 		if carried {
 			opened(l, "bad")
 		}
-		holdSecret(l, "later")
 		applyRun(l, false, mode("later"))
 		if carried {
 			l.Must(fail(l.Svc().Running().Id, api.Cause_CAUSE_VERDICT))
 		}
-		l.Must(succeed(settingsOpened(l), 3))
+		settled(l)
 		wantRunning(l, "v1/urgent")
 		if len(l.SecretsFor(l.Node("h1"), ServiceName, []string{"urgent"})) != 1 || l.Svc().Stable().Run.Env["MODE"] != "urgent" {
 			t.Errorf("hosts run %v, and the secrets are %v", l.Svc().Stable(), l.Secrets())
 		}
 		shipped(l, "v2")
-		wantRunning(l, "v2/later")
+		if wantRunning(l, "v2/urgent"); l.Svc().Stable().Run.Env["MODE"] != "later" {
+			t.Errorf("the next build has %v", l.Svc().Stable().Run)
+		}
 	}
 }
 
 func TestARolloutListsOnlyTheRevisionsThatItBrings(t *testing.T) {
 	l := withPasswords(t)
-	holdSecret(l, "held")
+	applyRun(l, false, mode("held"))
 	held := l.Svc().SettingsRevision
-	settings, build := changed(l, mode("other")), shipped(l, "v2")
-	for rollout, want := range map[string]uint32{settings: held + 1, build: held} {
+	secret, build := rotated(l, "main-2"), shipped(l, "v2")
+	for rollout, want := range map[string]uint32{secret: held + 1, build: held} {
 		if got := l.Svc().Rollout(rollout).Revisions; !slices.Equal(got, []uint32{want}) {
 			t.Errorf("rollout %s brings the revisions %v, and not %d", rollout, got, want)
 		}
@@ -254,21 +180,20 @@ func TestARolloutListsOnlyTheRevisionsThatItBrings(t *testing.T) {
 func TestASecretThatTheFirstStageKeptIsRejectedWhenItFailsInALaterOne(t *testing.T) {
 	l := withPasswords(t)
 	inStages(l, 2)
-	l.Must(setSecret("main", "bad"))
 	shipped(l, "v2")
-	l.Must(fail(entered(l, 1, l.Svc().Stable().Sequence), api.Cause_CAUSE_VERDICT))
-	l.Must(thawOf(true))
-	l.Must(succeed(settingsOpened(l), 3))
-	l.Must(fail(entered(l, 1, l.Svc().Stable().Sequence), api.Cause_CAUSE_VERDICT))
+	sequence := l.Svc().Stable().Sequence
+	rotated(l, "bad")
+	l.Must(fail(entered(l, 1, sequence), api.Cause_CAUSE_VERDICT))
+	l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
 	wantRunning(l, "v1/main-1", "v1/main-1")
-	if pending := l.Svc().PendingSettings(); len(pending.GetRejectedSecrets()) != 1 || l.Svc().DueChanges() != nil {
+	if pending := l.Svc().PendingSettings(); len(pending.GetRejectedSecrets()) != 1 || isDue(l) {
 		t.Errorf("the service has %v", pending)
 	}
 }
 
 func TestChangesThatFailTogetherAreListedAsToBeRetried(t *testing.T) {
 	l := withPasswords(t)
-	applyRun(l, true, mode("bad"))
+	l.Must(setSecret("b", "bad"))
 	l.Must(setSecret("main", "sound"))
 	for range 2 {
 		l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
@@ -301,12 +226,9 @@ func TestNoFallbackHasAReplacedSecretThatTheStableReleaseDoesNotUse(t *testing.T
 func TestAChangeIsForgottenOnceAHeldOneHasSucceededInItsPlace(t *testing.T) {
 	l := withPasswords(t)
 	applyRun(l, true, mode("typo"))
-	l.Must(setSecret("main", "typo"))
 	applyRun(l, false, mode("right"))
-	holdSecret(l, "right")
 	shipped(l, "v2")
 	l.Must(rollback())
-	l.Must(rollbackBy(&api.RollbackRequest{Secret: "main"}))
 	if due := l.Svc().DueChanges(); due != nil {
 		t.Errorf("%v are due", due)
 	}
@@ -324,29 +246,6 @@ func TestARollbackOfSettingsUncoversNoOlderFileThatHasThem(t *testing.T) {
 	if undoStable(l); l.Svc().Stable().Run.Env["MODE"] != "" || l.Svc().DueChanges() != nil {
 		t.Errorf("hosts run %v, and %v are due", l.Svc().Stable(), l.Svc().DueChanges())
 	}
-}
-
-func TestASecretThatOnlyTheNewBuildCanUseIsHeldAgain(t *testing.T) {
-	for _, cause := range []api.Cause{api.Cause_CAUSE_VERDICT, api.Cause_CAUSE_STALLED} {
-		l := withPasswords(t)
-		holdSecret(l, "main-2")
-		l.Must(fail(baking(l, "v2"), api.Cause_CAUSE_VERDICT))
-		l.Must(fail(settingsOpened(l), cause))
-		if l.Must(fail(baking(l, "v3"), api.Cause_CAUSE_VERDICT)); l.Svc().DueChanges() != nil {
-			t.Error("the stable build is tried with it again")
-		}
-		shipped(l, "v4")
-		wantRunning(l, "v4/main-2")
-	}
-}
-
-func TestASecretWhoseOneTryIsAbortedDoesNotShipWithTheNextBuild(t *testing.T) {
-	l := withPasswords(t)
-	holdSecret(l, "main-2")
-	l.Must(fail(baking(l, "v2"), api.Cause_CAUSE_VERDICT))
-	l.Must(abortOrder(settingsOpened(l)))
-	shipped(l, "v3")
-	wantRunning(l, "v3/main-1")
 }
 
 func TestALaterStagesVerdictLeavesAProgramThatIsToldItsPortOnTheNewOne(t *testing.T) {

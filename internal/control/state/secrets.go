@@ -25,13 +25,45 @@ func (s *State) PinSecrets(spec *api.Service) error {
 	return nil
 }
 
-// setSecret adds a version of a secret. If the service's settings use that secret, they get a new revision.
-func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
+// setSecret carries out an order to give a secret a value.
+func (s *State) setSecret(cmd *api.Command, secret *api.Secret) Result {
+	unchanged := s.hasValueAlready(cmd, secret)
+	if !unchanged {
+		if err := s.addVersion(cmd, secret); err != nil {
+			return Result{Err: err}
+		}
+	}
+	return Result{SecretVersion: fleet.NewestSecret(s.data.Secrets, secret.Service, secret.Name).Version, SecretUnchanged: unchanged}
+}
+
+// hasValueAlready reports whether the newest version of a secret has the value that an order gives it, so that there is nothing to do.
+// After a restore, hosts may have a newer version than the controllers.
+func (s *State) hasValueAlready(cmd *api.Command, secret *api.Secret) bool {
+	newest := fleet.NewestSecret(s.data.Secrets, secret.Service, secret.Name)
+	if newest == nil || newest.Id != cmd.SameSecret {
+		return false
+	}
+	svc, err := s.Service(secret.Service)
+	if err != nil {
+		return s.hasEveryDurableEntry()
+	}
+	change := svc.changeOf(newest.Id)
+	retried := cmd.Retry && change.GetState() == api.SettingsChange_STATE_REJECTED
+	return svc.Loss == nil && svc.highestVersion(secret.Name) <= newest.Version && !retried && !change.GetHeld()
+}
+
+// addVersion adds a version of a secret. If the service's settings use that secret, they get a new revision.
+func (s *State) addVersion(cmd *api.Command, secret *api.Secret) error {
 	if err := errors.Join(fleet.CheckName("the service", secret.Service), fleet.CheckName("the name", secret.Name)); err != nil {
 		return reject(Invalid, "%v", err)
 	}
 	if proto.Size(&api.Snapshot{Secrets: s.data.Secrets}) > maxSecretStoreBytes {
 		return reject(Conflict, "the fleet's secrets take %d MiB, which is the limit: delete some", maxSecretStoreBytes>>20)
+	}
+	svc, _ := s.Service(secret.Service)
+	if !cmd.RollOut && svc != nil && versionIn(svc.Stable().GetRun(), secret.Name) != nil {
+		return reject(Invalid, "a new version of secret %s rolls out by itself, and cannot be held for a build: leave out --hold or, in the API, set roll_out. "+
+			"If only new code can use the value, give it a new name, and apply the file that uses that name with --hold", secret.Name)
 	}
 	secret = proto.CloneOf(secret)
 	previous := fleet.NewestSecret(s.data.Secrets, secret.Service, secret.Name)
@@ -39,9 +71,8 @@ func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
 	secret.Set, secret.SetBy = s.data.Now, cmd.By
 	secrets := append(slices.Clone(s.data.Secrets), secret)
 
-	svc, _ := s.Service(secret.Service)
 	if svc == nil && !s.hasEveryDurableEntry() {
-		secret.SetAfterLoss, secret.Held = true, !cmd.RollOut
+		secret.SetAfterLoss = true
 	} else if svc != nil {
 		secret.Version = max(secret.Version, svc.highestVersion(secret.Name)+1)
 		spec := proto.CloneOf(svc.Spec)
@@ -54,7 +85,7 @@ func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
 		}
 		// It is queued even if the newest settings do not use the secret, since a rollback may bring back some that do.
 		if secret.ForgeUrl == "" {
-			s.enqueue(svc, cmd, &api.SettingsChange{Secret: &api.SecretRef{Name: secret.Name, Version: secret.Version, Id: secret.Id}})
+			s.enqueue(svc, cmd.By, &api.SettingsChange{Secret: &api.SecretRef{Name: secret.Name, Version: secret.Version, Id: secret.Id}})
 		}
 		s.refresh(svc)
 	}
@@ -123,10 +154,10 @@ func (svc *Service) liveSettings() []*api.Run {
 	if svc == nil {
 		return nil
 	}
-	if svc.next == nil { // A follower derives nothing beforehand.
-		svc.next = svc.settingsWith(svc.waitingChanges())
+	if svc.coming == nil { // A follower derives nothing beforehand.
+		svc.coming = svc.comingSettings()
 	}
-	runs := []*api.Run{svc.Spec.Run, svc.next, svc.Running().GetRelease().GetRun()}
+	runs := []*api.Run{svc.Spec.Run, svc.coming, svc.Running().GetRelease().GetRun()}
 	for _, change := range svc.unheldChanges() {
 		runs = append(runs, change.Run)
 	}
@@ -160,7 +191,7 @@ func (svc *Service) awaitsSecret(secret *api.Secret) bool {
 // upcomingSecrets returns the variables of the newest settings, if those use other secrets than the stable release does.
 // Hosts then fetch the secrets while they wait for their wave.
 func (svc *Service) upcomingSecrets() *api.Run {
-	next := svc.next
+	next := svc.coming
 	refs := fleet.SecretRefs(next)
 	same := func(a, b *api.SecretRef) bool { return a.Id == b.Id }
 	if svc.Deleted || len(refs) == 0 || slices.EqualFunc(refs, fleet.SecretRefs(svc.Stable().GetRun()), same) {

@@ -38,12 +38,30 @@ func secretIDs(secrets []*api.Secret) string {
 	return fmt.Sprint(ids)
 }
 
-// settingsOpened starts the rollout of the waiting settings, and opens its first wave.
+// nextSettings returns the command with which the leader would start the rollout of new secrets or, if none is due, of a file.
+func nextSettings(l *Log) *api.Command {
+	if due := l.DueRotations(l.Svc()); len(due) > 0 {
+		return &api.Command{Kind: &api.Command_Rotate{Rotate: &api.Rotate{Stage: uint32(due[0].Stage), Revision: l.Svc().SettingsRevision}}}
+	}
+	return &api.Command{Kind: &api.Command_RollOutSettings{RollOutSettings: l.Svc().SettingsRevision}}
+}
+
+// settingsOpened starts that rollout, and opens its first wave.
 func settingsOpened(l *Log) string {
 	l.T.Helper()
-	id := l.Must(&api.Command{Kind: &api.Command_RollOutSettings{RollOutSettings: l.Svc().SettingsRevision}}).Rollout
+	id := l.Must(nextSettings(l)).Rollout
 	l.Must(open(id, 0))
 	return id
+}
+
+func isDue(l *Log) bool { return l.DueRotations(l.Svc()) != nil || l.Svc().DueChanges() != nil }
+
+// settled takes every new secret through all stages, and a new file through the first.
+func settled(l *Log) {
+	l.T.Helper()
+	for isDue(l) {
+		l.Must(succeed(settingsOpened(l), 3))
+	}
 }
 
 func TestAHostGetsOnlyTheSecretsThatItsOwnVariablesUse(t *testing.T) {

@@ -10,20 +10,20 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// Secrets belong to a release, but do not go back with its code, since the old password may have been revoked. A stage that goes back
-// gets the older build and settings with the secrets that it has now. That release takes the place of the older one, with its sequence
-// and its rollout. A secret goes back only if an operator names it, or if its own rollout fails.
+// This file keeps a stage's secrets through a rollback of its code, since the old password may have been revoked, and takes a version away
+// when that is what is meant. A stage that goes back gets the older build and settings with the secrets that it has now. That release takes
+// the place of the older one, with its sequence and its rollout.
 
 // codeOf names a release's build and settings, whatever the versions of its secrets.
 func codeOf(r *api.Release) string {
 	if len(fleet.SecretRefs(r.GetRun())) == 0 {
 		return r.GetId()
 	}
-	return fleet.ReleaseID(r.Build, unpinned(r.Run))
+	return fleet.ReleaseID(r.Build, fleet.WithoutVersions(r.Run))
 }
 
 func changesOnlySecrets(r *api.Rollout) bool {
-	return r.Release.Id != r.Previous.GetId() && codeOf(r.Release) == codeOf(r.Previous)
+	return r.GetRelease().GetId() != r.GetPrevious().GetId() && sameCode(r.Release, r.Previous)
 }
 
 func withoutSecrets(changes []*api.SettingsChange) []*api.SettingsChange {
@@ -83,38 +83,26 @@ func (svc *Service) checkBringsCode(r *api.Rollout) error {
 }
 
 // withNewestSecrets returns the release that a stage goes back to, with the secrets of the one that it leaves, as far as its hosts may have them.
-func (s *State) withNewestSecrets(svc *Service, back, left *api.Release, atFault []*api.SettingsChange) *api.Release {
+func (s *State) withNewestSecrets(svc *Service, back, left *api.Release) *api.Release {
 	return withVersions(back, func(ref *api.SecretRef) *api.Secret {
 		if svc.shutsOut(back.Run, left.GetRun(), ref.Name) {
 			return nil
 		}
-		return s.versionToKeep(svc, ref, left, atFault)
+		return s.versionToKeep(svc, ref, left)
 	})
 }
 
-// withoutItsSecrets takes a fault's versions out of an older release, which has them if it has kept them through an earlier rollback.
-func (f fault) withoutItsSecrets(r *api.Release) *api.Release {
-	return withVersions(r, func(ref *api.SecretRef) *api.Secret {
-		atFault := slices.ContainsFunc(f.changes, func(change *api.SettingsChange) bool { return change.Secret.GetId() == ref.Id })
-		if before := versionIn(f.from, ref.Name); atFault && before != nil {
-			return &api.Secret{Version: before.Version, Id: before.Id}
-		}
-		return nil
-	})
-}
-
-// versionToKeep returns the version of a secret in the release that a stage leaves, or else its newest. It is nil if that is at fault
-// or has been rejected.
-func (s *State) versionToKeep(svc *Service, ref *api.SecretRef, left *api.Release, atFault []*api.SettingsChange) *api.Secret {
-	secret := fleet.NewestSecret(s.data.Secrets, svc.Name(), ref.Name)
+// versionToKeep returns the version of a secret in the release that a stage leaves, or else its newest that is in use or may be. It is nil if there is none.
+func (s *State) versionToKeep(svc *Service, ref *api.SecretRef, left *api.Release) *api.Secret {
 	if now := versionIn(left.GetRun(), ref.Name); now != nil {
-		secret = &api.Secret{Version: now.Version, Id: now.Id, Binary: s.secret(now.Id).GetBinary()}
+		return &api.Secret{Version: now.Version, Id: now.Id, Binary: s.secret(now.Id).GetBinary()}
 	}
-	ofIt := func(change *api.SettingsChange) bool { return change.Secret.GetId() == secret.GetId() }
-	if secret == nil || slices.ContainsFunc(atFault, ofIt) || svc.changeOf(secret.Id).GetState() == api.SettingsChange_STATE_REJECTED {
-		return nil
+	for _, secret := range slices.Backward(s.data.Secrets) {
+		if secret.Service == svc.Name() && secret.Name == ref.Name && svc.changeOf(secret.Id).GetState() != api.SettingsChange_STATE_REJECTED {
+			return secret
+		}
 	}
-	return secret
+	return nil
 }
 
 // shutsOut reports whether the newest file that uses a secret keeps it from hosts to which some settings would give it. Such hosts get no new
@@ -135,78 +123,6 @@ func (svc *Service) shutsOut(run, given *api.Run, secret string) bool {
 	return fleet.GivesSecretToMore(run, newest, secret)
 }
 
-// keepSecretsOf follows an operator's end of a running rollout. If its last wave has got healthy, hosts keep its secrets.
-func (s *State) keepSecretsOf(svc *Service, r *api.Rollout, cmd *api.Command) {
-	stage := svc.Stages[r.StageIndex]
-	if !lastWaveHealthy(r, cmd) || len(stage.Good) == 0 {
-		return
-	}
-	raised := func(older *api.Release) *api.Release {
-		if !fleet.HasOlderSecret(older.Run, r.Release.Run) {
-			return older
-		}
-		return s.withNewestSecrets(svc, older, r.Release, nil)
-	}
-	stage.Good[0] = raised(stage.Good[0])
-	for _, ref := range fleet.SecretRefs(stage.Good[0].Run) {
-		if change := svc.changeOf(ref.Id); change != nil && slices.Contains(r.Revisions, change.Revision) {
-			r.KeptRevisions = append(r.KeptRevisions, change.Revision)
-		}
-	}
-	for _, w := range stage.Waiting {
-		w.Release = raised(w.Release)
-	}
-	svc.markKeptSecretsShipped()
-}
-
-// lastWaveHealthy reports whether hosts have got healthy in a rollout's last wave. One silent host keeps that out of the log, so the
-// leader also says it in the command.
-func lastWaveHealthy(r *api.Rollout, cmd *api.Command) bool {
-	return OpenWave(r) != nil && InLastWave(r) && (OpenWave(r).Reached != nil || cmd.GetMostlyHealthy())
-}
-
-// checkAbortKeepsSecrets refuses an abort that could only give hosts a replaced secret again, or the new one to hosts that are shut out.
-// A later stage's rollout cannot be overtaken, so there an abort is the only way out.
-func (svc *Service) checkAbortKeepsSecrets(r *api.Rollout, cmd *api.Command) error {
-	back := svc.Stable()
-	if r.StageIndex > 0 || back == nil || !lastWaveHealthy(r, cmd) {
-		return nil
-	}
-	for _, ref := range fleet.SecretRefs(back.Run) {
-		if now := versionIn(r.Release.Run, ref.Name); now != nil && now.Id != ref.Id && svc.shutsOut(back.Run, r.Release.Run, ref.Name) {
-			return reject(Conflict, "the settings of rollout %s would give version %d of secret %s to hosts that a later file leaves out: "+
-				"for that build with the newest file, run `fleetwave ship --build %s -s %s --despite-freeze`",
-				back.Rollout, now.Version, ref.Name, fleet.Short(back.Build), svc.Name())
-		}
-	}
-	return nil
-}
-
-// stopHoldingWorkingSecrets follows any rollback of a running rollout. The held secrets with which some host has been healthy get one try by
-// themselves, in waves. The others may be why no host got healthy, and wait as they did before.
-func (svc *Service) stopHoldingWorkingSecrets(r *api.Rollout, cmd *api.Command) {
-	triedAgain := r.ChosenBecause != "" && cmd.GetFail() != nil && cmd.GetFail().Cause != api.Cause_CAUSE_VERDICT
-	for _, ref := range fleet.SecretRefs(r.Release.Run) {
-		worked := at(r.Waves, 0).GetReached() != nil || slices.Contains(cmd.WorkingSecrets, ref.Id)
-		switch change := svc.changeOf(ref.Id); {
-		case change == nil || change.State != api.SettingsChange_STATE_WAITING || hasChange(svc.Stable(), change):
-		case change.WasHeld:
-			change.Held = change.Held || r.SettingsOnly && cmd.GetFail() != nil
-		case change.Held && worked && !triedAgain && !svc.carrying(change):
-			change.Held, change.WasHeld = false, true
-		}
-	}
-}
-
-// stopHoldingSecretsOf lets the waiting secrets that some hosts have had with a release go on to the others without a build.
-func (svc *Service) stopHoldingSecretsOf(r *api.Release) {
-	for _, ref := range fleet.SecretRefs(r.GetRun()) {
-		if change := svc.changeOf(ref.Id); change != nil && change.State == api.SettingsChange_STATE_WAITING {
-			change.Held = false
-		}
-	}
-}
-
 func (s *State) secret(id string) *api.Secret {
 	return at(s.data.Secrets, slices.IndexFunc(s.data.Secrets, func(secret *api.Secret) bool { return secret.Id == id }))
 }
@@ -214,24 +130,6 @@ func (s *State) secret(id string) *api.Secret {
 // changeOf returns the change that brought a version of a secret, or nil if that was long ago.
 func (svc *Service) changeOf(secretID string) *api.SettingsChange {
 	return at(svc.Changes, slices.IndexFunc(svc.Changes, func(change *api.SettingsChange) bool { return change.Secret.GetId() == secretID }))
-}
-
-// markKeptSecretsShipped follows a withdrawal. A secret that some stage lacks goes on waiting, for a release that takes it there.
-func (svc *Service) markKeptSecretsShipped() {
-	for _, change := range svc.Changes {
-		kept := change.Secret != nil && versionIn(svc.Stable().GetRun(), change.Secret.Name).GetId() == change.Secret.Id
-		if kept && change.State == api.SettingsChange_STATE_WAITING && !svc.lastStageLacks(change) {
-			change.State, change.Sequence = api.SettingsChange_STATE_SHIPPED, svc.Stable().Sequence
-		}
-	}
-	svc.stopHoldingSecretsOf(svc.Stable())
-}
-
-// lastStageLacks reports whether a change is a version of a secret that the first stage has, and the last has another.
-func (svc *Service) lastStageLacks(change *api.SettingsChange) bool {
-	name := change.Secret.GetName()
-	first, last := versionIn(svc.Stable().GetRun(), name), versionIn(svc.StableIn(svc.lastStage()).GetRun(), name)
-	return first != nil && last != nil && first.Id == change.Secret.Id && last.Id != first.Id
 }
 
 // rollBackSecret takes the newest version of a secret that hosts have out of every release, and changes nothing else. It returns the rollout
@@ -254,23 +152,47 @@ func (s *State) rollBackSecret(svc *Service, cmd *api.Command, req *api.Rollback
 	switch r := svc.Running(); {
 	case r != nil && broughtOnlyIt(r):
 		s.endRolledBack(svc, w.decided, w.cause, w.reason)
+		if len(fleet.NewVersions(r)) > 1 { // The others go out again.
+			svc.keepPauseOf(r)
+		}
 	case r != nil && hasIt(r.Release):
 		s.endRolledBack(svc, w.decided, api.Cause_CAUSE_OVERTAKEN, "its secret "+bad.Name+" was "+w.reason)
 		svc.keepPauseOf(r)
 	}
+	s.takeVersionAway(svc, w, bad, previous)
+	s.record(cmd.By, "rolled secret %s of %s back from version %d to %d%s", bad.Name, svc.Name(), bad.Version, previous.Version, suffix(": ", req.Reason))
+	return w.bad, nil
+}
+
+// takeVersionAway gives every release that has a version of a secret an earlier one. No running rollout may have it.
+func (s *State) takeVersionAway(svc *Service, w withdrawal, bad *api.SecretRef, previous *api.Secret) {
+	hasIt := func(r *api.Release) bool { return versionIn(r.GetRun(), bad.Name).GetId() == bad.Id }
 	for _, round := range slices.Clone(svc.CanaryRounds) {
-		s.cancelRound(svc, round, "secret "+bad.Name+" was "+w.reason)
+		if w.order != nil || hasIt(svc.Stable()) {
+			s.cancelRound(svc, round, "a version of secret "+bad.Name+" was taken back: "+w.reason)
+		}
 	}
 	left := svc.stableReleases()
 	svc.swapVersion(hasIt, previous)
 	s.recallReplaced(svc, left, w.decided)
 	s.refillGates(svc)
 	s.markSuccessesWithdrawn(svc, w, func(r *api.Release) bool {
-		stillGood := slices.ContainsFunc(svc.Good(), func(good *api.Release) bool { return good.Sequence == r.Sequence })
-		return hasIt(r) && !stillGood && broughtOnlyIt(svc.Rollout(r.Rollout))
+		rollout := svc.Rollout(r.Rollout)
+		stillGood := slices.ContainsFunc(svc.goodIn(min(int(rollout.GetStageIndex()), svc.lastStage())), func(good *api.Release) bool { return good.Rollout == r.Rollout })
+		return hasIt(r) && !stillGood && !hasIt(rollout.GetPrevious()) && changesOnlySecrets(rollout)
 	})
-	s.record(cmd.By, "rolled secret %s of %s back from version %d to %d%s", bad.Name, svc.Name(), bad.Version, previous.Version, suffix(": ", req.Reason))
-	return w.bad, nil
+}
+
+// versionBefore returns the version of a secret that the first stage had before another, or nil if that is not kept. A later stage may have been
+// several versions behind.
+func (s *State) versionBefore(svc *Service, version *api.SecretRef) *api.Secret {
+	for _, r := range slices.Backward(svc.Rollouts) {
+		before := versionIn(r.Previous.GetRun(), version.Name)
+		if r.StageIndex == 0 && before != nil && before.Id != version.Id && versionIn(r.Release.Run, version.Name).GetId() == version.Id {
+			return s.secret(before.Id)
+		}
+	}
+	return nil
 }
 
 // versionsToSwap returns the newest version of a secret that hosts have, and the one that they had before.
@@ -293,22 +215,8 @@ func (s *State) versionsToSwap(svc *Service, name string) (bad *api.SecretRef, p
 				svc.Name(), name, bad.Version, change.Secret.Version)
 		}
 	}
-	for _, r := range slices.Backward(svc.Rollouts) {
-		before := versionIn(r.Previous.GetRun(), name)
-		replacedIt := before != nil && before.Id != bad.Id && versionIn(r.Release.Run, name).GetId() == bad.Id
-		if replacedIt && r.StageIndex == 0 { // A later stage may have been several versions behind.
-			previous = s.secret(before.Id)
-			break
-		}
-	}
-	if previous == nil {
+	if previous = s.versionBefore(svc, bad); previous == nil {
 		return nil, nil, reject(Conflict, "no earlier version of secret %[2]s of %[1]s is kept"+remedy, svc.Name(), name)
-	}
-	for _, r := range s.justRolledBack(svc) {
-		if version := versionIn(r.Release.Run, name).GetVersion(); previous.Version < version && version < bad.Version {
-			return nil, nil, reject(Conflict, "version %[3]d of secret %[2]s has just been rolled back, and version %[4]d may be its fix"+remedy,
-				svc.Name(), name, version, bad.Version)
-		}
 	}
 	return bad, previous, nil
 }
@@ -343,6 +251,10 @@ func (svc *Service) swapVersion(hasIt func(*api.Release) bool, version *api.Secr
 		svc.dropOldReleases(stage, hasIt)
 		for i, r := range stage.Good {
 			stage.Good[i] = swapped(r)
+			// A later stage's rotation has taken the place of the release that it began with.
+			if replaced := svc.Rollout(r.Rollout).GetPrevious(); hasIt(r) && replaced.GetSequence() == r.Sequence && replaced.GetId() == stage.Good[i].Id {
+				stage.Good[i] = replaced
+			}
 		}
 		for _, w := range stage.Waiting {
 			w.Release = swapped(w.Release)

@@ -108,7 +108,7 @@ func TestASecretGoesBackByNameAndTakesNothingWithIt(t *testing.T) {
 	}
 }
 
-func TestASecretThatOutlivesAWithdrawalGoesThroughTheGates(t *testing.T) {
+func TestASecretThatOutlivesAWithdrawalGoesOnToTheOtherStages(t *testing.T) {
 	l := withPasswords(t)
 	inStages(l, 2)
 	shipped(l, "v2")
@@ -116,13 +116,8 @@ func TestASecretThatOutlivesAWithdrawalGoesThroughTheGates(t *testing.T) {
 	rotated(l, "main-2")
 	l.Must(fail(entered(l, 1, sequence), api.Cause_CAUSE_VERDICT))
 	wantRunning(l, "v1/main-2", "v1/main-1")
-	l.Must(thawOf(true))
-	l.Must(succeed(settingsOpened(l), 3))
-	l.Must(succeed(entered(l, 1, l.Svc().Stable().Sequence), 3))
+	settled(l)
 	wantRunning(l, "v1/main-2", "v1/main-2")
-	if due := l.Svc().DueChanges(); due != nil {
-		t.Errorf("%v are still due", due)
-	}
 }
 
 func TestASecretGoesBackOneVersionEvenIfALaterStageWasFurtherBehind(t *testing.T) {
@@ -130,7 +125,7 @@ func TestASecretGoesBackOneVersionEvenIfALaterStageWasFurtherBehind(t *testing.T
 	inStages(l, 2)
 	rotated(l, "main-2")
 	rotated(l, "typo")
-	l.Must(succeed(entered(l, 1, l.Svc().Stable().Sequence), 3))
+	settled(l)
 	l.Must(rollbackBy(&api.RollbackRequest{Secret: "main"}))
 	wantRunning(l, "v1/main-2", "v1/main-2")
 }

@@ -18,14 +18,17 @@ func (svc *Service) turnedAwayFrom(stage int, release *api.Release) (reasons []s
 	if release.Id == svc.StableIn(stage).GetId() {
 		return nil
 	}
+	if fleet.HasOlderSecret(release.Run, svc.StableIn(stage).GetRun()) {
+		reasons = append(reasons, "its settings cannot take the version of a secret that the stage has")
+	}
 	if svc.wentBackBefore(stage, release) {
 		reasons = append(reasons, "an earlier stage has gone back from it")
 	}
 	if svc.correctedDuringSoak(stage, release) {
-		reasons = append(reasons, "a setting or secret that it brings was replaced before it had soaked")
+		reasons = append(reasons, "a setting that it brings was replaced before it had soaked")
 	}
 	// To thaw with nothing newer on its way is to ask for another try.
-	if r := svc.abortedIn(stage, release); r != nil && (svc.newestRelease().GetSequence() > release.Sequence || svc.DueChanges() != nil) {
+	if r := svc.abortedIn(stage, release); r != nil && (svc.codeSequence(svc.newestRelease()) > release.Sequence || svc.DueChanges() != nil) {
 		reasons = append(reasons, fmt.Sprintf("its rollout %s was aborted", r.Id))
 	}
 	return reasons
@@ -80,36 +83,23 @@ func (svc *Service) correctedDuringSoak(stage int, release *api.Release) bool {
 	if w == nil || stable == nil || svc.Spec.Stages[stage].SoakMs == 0 || proto.Equal(stable.Run, release.Run) {
 		return false
 	}
-	brought := fleet.ChangedSettings(stable.Run, release.Run)
+	brought := changedInFile(stable, release)
 	for _, later := range svc.goodIn(stage - 1) {
 		if later.Sequence <= release.Sequence {
 			break
 		}
-		r := svc.Rollout(later.Rollout)
+		r := svc.pastRotations(svc.Rollout(later.Rollout))
 		if r.GetPrevious() == nil || r.Accepted.FleetMs >= svc.SoakEndsMs(stage, w) {
 			continue
 		}
-		differing := fleet.ChangedSettings(release.Run, later.Run)
-		for _, key := range fleet.ChangedSettings(r.Previous.Run, r.Release.Run) {
-			if slices.Contains(brought, key) && slices.Contains(differing, key) && !svc.hadThirdValue(stage, release, key) {
+		differing := changedInFile(release, later)
+		for _, key := range changedInFile(r.Previous, r.Release) {
+			if slices.Contains(brought, key) && slices.Contains(differing, key) {
 				return true
 			}
 		}
 	}
 	return false
-}
-
-// hadThirdValue reports whether a setting has had another value between that of a stage's stable release and that of a waiting one.
-// It may then change more often than the soak lasts, as a secret can, and must not keep the gate shut for ever.
-func (svc *Service) hadThirdValue(stage int, release *api.Release, key string) bool {
-	stable := svc.StableIn(stage)
-	return slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
-		differsFrom := func(other *api.Release) bool {
-			return slices.Contains(fleet.ChangedSettings(other.Run, r.Release.Run), key)
-		}
-		between := stable.Sequence < r.Release.Sequence && r.Release.Sequence < release.Sequence
-		return between && int(r.StageIndex) == stage-1 && !isUndone(r) && differsFrom(stable) && differsFrom(release)
-	})
 }
 
 // PassesFreeze reports whether a release was shipped despite every reason for the present freeze, and so may go on through the stages.
@@ -136,5 +126,5 @@ func pausedBySeveral(r *api.Rollout) bool {
 }
 
 func changedInFile(from, to *api.Release) []string {
-	return fleet.ChangedSettings(unpinned(from.Run), unpinned(to.Run))
+	return fleet.ChangedSettings(fleet.WithoutVersions(from.Run), fleet.WithoutVersions(to.Run))
 }

@@ -160,7 +160,7 @@ func TestRemovingTheStagesKeepsTheNewestSuccessOfTheirRelease(t *testing.T) {
 
 func TestAPauseOutlastsTheRollbackOfASecret(t *testing.T) {
 	l := withPasswords(t)
-	applyRun(l, true, mode("suspect"))
+	l.Must(setSecret("b", "suspect"))
 	l.Must(setSecret("main", "typo"))
 	l.Must(steerBy("ann", settingsOpened(l), api.SteerRequest_ACTION_PAUSE))
 	if l.Must(rollbackBy(&api.RollbackRequest{Secret: "main"})); !strings.Contains(l.Svc().FrozenBecause, "paused by ann") {
@@ -207,5 +207,6 @@ func TestAValueThatANewBuildReplacesDuringItsSoakStaysAtItsGate(t *testing.T) {
 	shipped(l, "v3")
 	l.Time += 2 * time.Hour
 	rejected(l, enter(1, bad), "has not passed")
-	l.Must(enter(1, better))
+	rejected(l, enter(1, better), "has not passed")
+	l.Must(enter(1, l.Svc().Stable().Sequence))
 }

@@ -50,36 +50,45 @@ func TestABuildThatIsWithdrawnWithEarlierSettingsIsBarred(t *testing.T) {
 }
 
 func TestAValueThatIsCorrectedDuringItsSoakStaysAtItsGate(t *testing.T) {
-	for name, set := range map[string]func(*Log, string){
-		"setting": func(l *Log, value string) { changed(l, mode(value)) },
-		"secret":  func(l *Log, value string) { rotated(l, value) },
-	} {
-		for _, ranFor := range []time.Duration{time.Minute, 2 * time.Hour} {
-			l := withPasswords(t)
-			inStages(l, 2)
-			if err := applyChanged(l, func(spec *api.Service) { spec.Stages[1].SoakMs = time.Hour.Milliseconds() }); err != nil {
-				t.Fatal(err)
-			}
-			set(l, "first")
+	for _, ranFor := range []time.Duration{time.Minute, 2 * time.Hour} {
+		l := withSoak(t, time.Hour)
+		for _, value := range []string{"typo", "bad", "better"} {
+			changed(l, mode(value))
+			l.Must(setSecret("main", value))
+			settled(l)
 			l.Time += ranFor
-			set(l, "second")
-			l.Time += 2 * time.Hour
-			if err := l.Do(enter(1, l.Svc().Stages[1].Waiting[0].Release.Sequence)).Err; (err == nil) != (ranFor > time.Hour) {
-				t.Errorf("a %s that ran for %v gets the answer %v", name, ranFor, err)
+		}
+		l.Time += 2 * time.Hour
+		for _, w := range l.Svc().Stages[1].Waiting {
+			if replaced := w.Release.Run.Env["MODE"] != "better"; (l.Svc().Obsolete(1, w) != "") != (replaced && ranFor < time.Hour) {
+				t.Errorf("%v has run for %v, and is obsolete because %q", w.Release.Run.Env, ranFor, l.Svc().Obsolete(1, w))
 			}
+		}
+		if err := l.Do(enter(1, l.Svc().Stages[1].Waiting[1].Release.Sequence)).Err; (err == nil) != (ranFor > time.Hour) {
+			t.Errorf("a second value that ran for %v gets the answer %v", ranFor, err)
 		}
 	}
 }
 
-func TestASecretThatIsRotatedMoreOftenThanTheSoakDoesNotShutTheGate(t *testing.T) {
+func withSoak(t *testing.T, soak time.Duration) *Log {
 	l := withPasswords(t)
 	inStages(l, 2)
-	if err := applyChanged(l, func(spec *api.Service) { spec.Stages[1].SoakMs = (2 * time.Hour).Milliseconds() }); err != nil {
+	if err := applyChanged(l, func(spec *api.Service) { spec.Stages[1].SoakMs = soak.Milliseconds() }); err != nil {
 		t.Fatal(err)
 	}
+	return l
+}
+
+func TestASecretThatIsRotatedMoreOftenThanTheSoakDoesNotShutTheGate(t *testing.T) {
+	l := withSoak(t, 2*time.Hour)
+	shipped(l, "v2")
+	sequence := l.Svc().Stable().Sequence
 	for _, value := range []string{"first", "second", "third"} {
-		rotated(l, value)
+		l.Must(setSecret("main", value))
+		settled(l)
+		wantRunning(l, "v2/"+value, "v1/"+value)
 		l.Time += time.Hour
 	}
-	entered(l, 1, l.Svc().Stages[1].Waiting[1].Release.Sequence)
+	l.Must(succeed(entered(l, 1, sequence), 3))
+	wantRunning(l, "v2/third", "v2/third")
 }

@@ -155,9 +155,8 @@ func TestARejectedSecretLeavesEveryStage(t *testing.T) {
 	inStages(l, 2)
 	l.Must(setSecret("main", "wrong"))
 	l.Must(succeed(settingsOpened(l), 1))
-	password := l.Svc().Stable().Sequence
 	shipped(l, "v1")
-	l.Must(fail(entered(l, 1, password), api.Cause_CAUSE_VERDICT))
+	l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
 	for _, r := range l.Svc().Good() {
 		if r.Run.Secrets["PASSWORD"].Id == "wrong" {
 			t.Errorf("release %d has the rejected password", r.Sequence)

@@ -28,8 +28,8 @@ import (
 // needExactSequence has the rules that are not judged on the view after an order. That view may show a step that the fleet took by itself
 // a moment before the order, or a moment after it.
 var needExactSequence = []string{
-	"refusal-or-repeat-acts", "freeze-ignored", "held-commit-ships", "held-setting-ships", "held-secret-ships", "replaced-setting-ships",
-	"removed-setting-returns",
+	"refusal-or-repeat-acts", "freeze-ignored", "held-commit-ships", "held-setting-ships", "replaced-setting-ships",
+	"removed-setting-returns", "code-ends-secret",
 }
 
 func (d *realDay) look(ctx context.Context) {

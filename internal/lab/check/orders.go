@@ -108,34 +108,13 @@ func (r *record) onlyOrderedSettingsRollOut() {
 					applied, asked = true, asked || request.RollOut
 				}
 			case *api.SetSecretRequest:
-				asked = asked || request.Service == o.Service && (request.RollOut || r.mayTryHeldSecret(o, string(request.Value))) && maps.Equal(env, o.Previous.GetRun().GetEnv())
+				asked = asked || request.Service == o.Service && maps.Equal(env, o.Previous.GetRun().GetEnv())
 			}
 		}
 		if !applied || !asked || o.bringsABuild() {
 			r.violation("P8", "rollout %s was started for settings, but changes the build, or every order for those was refused or held", o.Id)
 		}
 	}
-}
-
-// mayTryHeldSecret reports whether a program has got ready with a value, in the rollout of a build that had the same secrets as this one.
-// The value then gets one try on the stable build.
-func (r *record) mayTryHeldSecret(o *rollout, value string) (worked bool) {
-	sameVersion := func(a, b *api.SecretRef) bool { return a.GetId() == b.GetId() && a.GetVersion() == b.GetVersion() }
-	for _, earlier := range r.rolloutsOf(o.Service) {
-		same := maps.EqualFunc(earlier.Release.GetRun().GetSecrets(), o.Release.GetRun().GetSecrets(), sameVersion)
-		switch {
-		case !same || earlier.Release.GetSequence() >= o.Release.GetSequence():
-		case earlier.SettingsOnly && earlier.Ending.GetCause() == api.Cause_CAUSE_VERDICT:
-			return false
-		case !earlier.SettingsOnly && len(earlier.Waves) > 0:
-			worked = worked || slices.ContainsFunc(r.instances, func(host *instance) bool {
-				return host.service == o.Service && slices.ContainsFunc(host.processes, func(p *process) bool {
-					return p.Build == earlier.build() && p.Secret == value && p.ready < o.seen
-				})
-			})
-		}
-	}
-	return worked
 }
 
 // withdrawnWithARepeat reports whether a success was withdrawn by the same entry as a later success of the same release.

@@ -1,12 +1,14 @@
 package check
 
 import (
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
@@ -51,6 +53,9 @@ func (r *record) stagesKeepTheirOrder() {
 	for _, o := range r.rollouts {
 		if o.StageIndex == 0 {
 			continue
+		} else if o.rotatesSecrets() {
+			r.secretsKeepTheirOrder(o)
+			continue
 		}
 		stage, all := r.Scenario.Service(o.Service).Stages[o.StageIndex], r.rolloutsOf(o.Service)
 		i := slices.IndexFunc(all, func(p *rollout) bool {
@@ -66,6 +71,25 @@ func (r *record) stagesKeepTheirOrder() {
 		case o.Previous.GetSequence() >= o.Release.Sequence:
 			r.violation("P4", "rollout %s took build %s to stage %s after a newer one", o.Id, short(o.build()), o.Stage)
 		}
+	}
+}
+
+// rotatesSecrets reports whether a rollout gives its stage other secrets, with the build and variables that it has.
+func (o *rollout) rotatesSecrets() bool {
+	sameCode := o.build() == o.Previous.GetBuild() && maps.Equal(o.Release.GetRun().GetEnv(), o.Previous.GetRun().GetEnv())
+	return sameCode && o.secret() != "" && secretIn(o.Previous) != "" && o.secret() != secretIn(o.Previous)
+}
+
+func (o *rollout) secret() string { return secretIn(o.Release) }
+
+func secretIn(r *api.Release) string { return r.GetRun().GetSecrets()[program.EnvSecret].GetId() }
+
+// secretsKeepTheirOrder is P4 for a secret, which waits at no gate.
+func (r *record) secretsKeepTheirOrder(o *rollout) {
+	if !slices.ContainsFunc(r.rolloutsOf(o.Service), func(p *rollout) bool {
+		return p.StageIndex == o.StageIndex-1 && p.secret() == o.secret() && p.succeeded() && p.Ending.Ended.FleetMs <= o.Accepted.FleetMs
+	}) {
+		r.violation("P4", "rollout %s took a secret to stage %s without a success in the stage before", o.Id, o.Stage)
 	}
 }
 
@@ -85,7 +109,11 @@ func (r *record) withdrawalsReachEveryStage() {
 		}
 		for _, o := range r.rolloutsOf(bad.Service) {
 			stood := o.succeeded() && o.Ending.Ended.FleetMs <= at.FleetMs
-			if stood && o.Release.Sequence >= bad.Release.Sequence && (o.Withdrawal == nil || o.Withdrawal.Committed.FleetMs > at.FleetMs) {
+			hasFault := o.Release.Sequence >= bad.Release.Sequence
+			if bad.rotatesSecrets() { // No code goes with a secret.
+				hasFault = o.rotatesSecrets() && o.secret() == bad.secret()
+			}
+			if stood && hasFault && (o.Withdrawal == nil || o.Withdrawal.Committed.FleetMs > at.FleetMs) {
 				r.violation("P5", "rollout %s was rejected in stage %s, and that left rollout %s in stage %s", bad.Id, bad.Stage, o.Id, o.Stage)
 			}
 		}

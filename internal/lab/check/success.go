@@ -476,23 +476,15 @@ func (r *record) heldByOperators(service string) func(moment) bool {
 			holds = append(holds, [2]moment{o.ordered, o.ended})
 		}
 	}
-	return inAny(slices.Concat(holds, r.heldBadSettings(service, "ApplyService"), r.heldBadSettings(service, "SetSecret")))
+	return inAny(slices.Concat(holds, r.heldBadSettings(service)))
 }
 
-// heldBadSettings lists the times from each order of one method that held a bad change, until the first that was sure to replace it.
-func (r *record) heldBadSettings(service, method string) (holds [][2]moment) {
-	for _, order := range r.orders(method) {
-		var name, mark string
-		var rollOut bool
-		switch request := order.attempts[0].request.(type) {
-		case *api.ApplyServiceRequest:
-			name, mark, rollOut = request.Service.GetName(), request.Service.GetRun().GetEnv()[program.EnvSettings], request.RollOut
-		case *api.SetSecretRequest:
-			name, mark, rollOut = request.Service, string(request.Value), request.RollOut
-		}
-		switch {
-		case name != service:
-		case r.badMarks[mark] && !rollOut:
+// heldBadSettings lists the times from each order that held a bad file, until the first that was sure to replace it.
+func (r *record) heldBadSettings(service string) (holds [][2]moment) {
+	for _, order := range r.orders("ApplyService") {
+		switch request := order.attempts[0].request.(*api.ApplyServiceRequest); {
+		case request.Service.GetName() != service:
+		case r.badMarks[request.Service.GetRun().GetEnv()[program.EnvSettings]] && !request.RollOut:
 			holds = append(holds, [2]moment{order.invoked, never})
 		case order.done != nil:
 			for i := range holds {

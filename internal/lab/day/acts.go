@@ -42,7 +42,7 @@ const (
 	ApplyMended       Act = "fleetwave apply --take-back, with nothing that crashes"
 	SetSecret         Act = "fleetwave secret set"
 	SetSecretBad      Act = "fleetwave secret set, to a value that crashes"
-	SetSecretHeld     Act = "fleetwave secret set --hold"
+	SetSecretAgain    Act = "fleetwave secret set, to the value that it was last given"
 	DeleteSecret      Act = "fleetwave secret delete"
 	Ship              Act = "fleetwave ship"
 	ShipBad           Act = "fleetwave ship, of a program that crashes"
@@ -80,7 +80,7 @@ var acts = []struct {
 	{Merge, 6}, {MergeBad, 1}, {MergeUnbuildable, 1}, {MergeFix, 3}, {MergeDependant, 2}, {MergeIgnored, 1}, {Revert, 2}, {ForcePush, 2},
 	{Rest, 4}, {RestartLeader, 1}, {RebootHost, 1}, {Backup, 2}, {Restore, 1},
 	{Apply, 5}, {ApplyBad, 1}, {ApplyHeld, 3}, {ApplyStale, 2}, {ApplyAgain, 1}, {ApplyMove, 1}, {ApplyToken, 2}, {ApplyMended, 1},
-	{SetSecret, 5}, {SetSecretBad, 1}, {SetSecretHeld, 2}, {DeleteSecret, 1},
+	{SetSecret, 5}, {SetSecretBad, 1}, {SetSecretAgain, 2}, {DeleteSecret, 1},
 	{Ship, 3}, {ShipBad, 1}, {ShipKilled, 1}, {ShipBuild, 3}, {ShipCommit, 1},
 	{Rollback, 3}, {RollbackNamed, 3}, {RollbackTo, 2}, {RollbackStage, 1}, {RollbackStopFirst, 1}, {RollbackSecret, 2},
 	{Approve, 5}, {ApproveBuild, 2}, {ApproveRollout, 2}, {Pause, 1}, {Resume, 1}, {Promote, 1}, {Abort, 2},

@@ -1,6 +1,7 @@
 package day
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -30,6 +31,8 @@ type Team struct {
 	own    []*api.Service
 	// lastKeys is by operator and kind of request.
 	lastKeys map[string]string
+	// lastValues has, by name, the value that each secret was last to be given.
+	lastValues map[string]string
 	// serial makes values and keys unique.
 	serial int
 }
@@ -49,7 +52,7 @@ func NewTeam(file *api.Service) *Team {
 	file = proto.CloneOf(file)
 	file.Run.Env = map[string]string{MarkVariable: "first"}
 	file.Run.Secrets = map[string]*api.SecretRef{PasswordVariable: {Name: password}}
-	return &Team{service: file.Name, shared: file, own: slices.Repeat([]*api.Service{file}, len(Operators)), lastKeys: map[string]string{}}
+	return &Team{service: file.Name, shared: file, own: slices.Repeat([]*api.Service{file}, len(Operators)), lastKeys: map[string]string{}, lastValues: map[string]string{}}
 }
 
 // Morning has the steps that come before those of any day.
@@ -161,10 +164,12 @@ func (t *Team) request(step Step, sight Sight) told.Request {
 	switch step.Act {
 	case Apply, ApplyBad, ApplyHeld, ApplyStale, ApplyAgain, ApplyMove, ApplyToken, ApplyMended:
 		return &api.ApplyServiceRequest{Service: t.edit(step), RollOut: step.Act != ApplyHeld, KeepOthersChanges: step.Act != ApplyMended}
-	case SetSecret, SetSecretHeld:
-		return &api.SetSecretRequest{Service: service, Name: secret, Value: []byte(t.unique(secret)), RollOut: step.Act == SetSecret}
+	case SetSecret:
+		return t.setSecret(secret, t.unique(secret))
+	case SetSecretAgain:
+		return t.setSecret(secret, cmp.Or(t.lastValues[secret], t.unique(secret)))
 	case SetSecretBad:
-		return &api.SetSecretRequest{Service: service, Name: password, Value: []byte(t.unique(BadValue)), RollOut: true}
+		return t.setSecret(password, t.unique(BadValue))
 	case DeleteSecret:
 		return &api.DeleteSecretRequest{Service: service, Name: token}
 	case Ship, ShipBad, ShipKilled:
@@ -248,4 +253,9 @@ func (t *Team) edit(step Step) *api.Service {
 		t.shared = file
 	}
 	return file
+}
+
+func (t *Team) setSecret(name, value string) *api.SetSecretRequest {
+	t.lastValues[name] = value
+	return &api.SetSecretRequest{Service: t.service, Name: name, Value: []byte(value), RollOut: true}
 }

@@ -2,6 +2,7 @@ package explore
 
 import (
 	"fmt"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -146,6 +147,9 @@ func (d *dayRun) command(o told.Order) *api.Command {
 func (d *dayRun) secretCommand(by string, r *api.SetSecretRequest) *api.Command {
 	secret := &api.Secret{Service: r.Service, Name: r.Name}
 	cmd := &api.Command{By: by, Key: r.Key, RollOut: r.RollOut, Kind: &api.Command_SetSecret{SetSecret: secret}}
+	if newest := fleet.NewestSecret(d.Log.Truth.Secrets(), r.Service, r.Name); strings.HasPrefix(newest.GetId(), string(r.Value)+"/") {
+		cmd.SameSecret = newest.Id
+	}
 	for salt := range d.restores + 1 {
 		secret.Id = fmt.Sprintf("%s/%s/%d", r.Value, r.Key, salt)
 		if first, answered := d.Log.Truth.Answered(cmd); answered && first.Err == nil {

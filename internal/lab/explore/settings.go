@@ -169,6 +169,9 @@ func (c *checker) noteUndone(r *api.Rollout, newest *api.Run) {
 // checkChanges looks at a rollout as it is accepted. A rejected change stays out, as does one that was replaced before it had
 // succeeded. A held one waits for a build.
 func (c *checker) checkChanges(r *api.Rollout) {
+	if bringsSecret(r) && codeOf(r.Release) != codeOf(r.Previous) {
+		c.w.violate("P5", "rollout %s changes the secret together with a build or a file, so it could go back with those", r.Id)
+	}
 	if r.StageIndex > 0 {
 		return
 	}

@@ -14,16 +14,12 @@ import (
 // stageOrder is what the checker has seen of a service's stages. It is empty for a service that has none.
 type stageOrder struct {
 	stages []*api.RolloutStage
-	// succeededAt is when a release first succeeded in a stage, and approved has those that people have approved for one.
+	// succeededAt is when some code first succeeded in a stage, and approved has that which people have approved for one.
 	succeededAt map[releaseInStage]time.Duration
 	approved    map[releaseInStage]bool
-	succeeded   []*api.Release
-	// joined has the ids of the fallbacks, and of the releases that a rollback has left in some stage.
-	joined map[string]bool
-	// swapped has, for the secrets that `rollback --secret` has left in a release, those that it had before. secrets has the last that
-	// each release was seen with, by its rollout.
-	swapped map[string][]string
-	secrets map[releaseInStage]string
+	// given has the secrets that a stage has been given: by a rollout of their own, with the first code, or in place of a version that
+	// was taken back. provenIn has those that have succeeded there.
+	given, provenIn map[releaseInStage]bool
 }
 
 type releaseInStage struct {
@@ -43,7 +39,7 @@ func (w *run) drawStages() []*api.RolloutStage {
 	w.checker.order = stageOrder{
 		stages:      stagesByRegion(pick(w, []int64{0, 2000, 10_000})),
 		succeededAt: map[releaseInStage]time.Duration{}, approved: map[releaseInStage]bool{},
-		joined: map[string]bool{}, swapped: map[string][]string{}, secrets: map[releaseInStage]string{},
+		given: map[releaseInStage]bool{}, provenIn: map[releaseInStage]bool{},
 	}
 	w.every(4*time.Second, w.tendGates)
 	return w.checker.order.stages
@@ -81,17 +77,17 @@ func (c *checker) checkStages(cmd *api.Command, rollout string) {
 	if len(o.stages) == 0 {
 		return
 	}
-	c.noteJoined(cmd)
+	c.followSecretsOfStages(cmd)
 	switch cmd.Kind.(type) {
 	case *api.Command_Succeed:
 		r := svc.Latest()
-		key := releaseInStage{r.Release.Id, int(r.StageIndex)}
+		key := releaseInStage{codeOf(r.Release), int(r.StageIndex)}
 		if _, again := o.succeededAt[key]; !again {
-			o.succeededAt[key], o.succeeded = w.now(), append(o.succeeded, r.Release)
+			o.succeededAt[key] = w.now()
 		}
 	case *api.Command_Approve:
 		_, r, _ := w.Log.Truth.FindRollout(rollout)
-		o.approved[releaseInStage{r.Release.Id, int(r.StageIndex) + 1}] = true
+		o.approved[releaseInStage{codeOf(r.Release), int(r.StageIndex) + 1}] = true
 	case *api.Command_EnterStage:
 		w.counts[StageEntries]++
 		if r := svc.Running(); r.Release.Sequence <= r.Previous.GetSequence() {
@@ -116,76 +112,83 @@ func (c *checker) checkStages(cmd *api.Command, rollout string) {
 // that the fleet had not run before it.
 func (c *checker) checkWithdrawnEverywhere(bad *api.Rollout) {
 	svc := c.w.service()
-	if bad.Ending.Cause == api.Cause_CAUSE_VERDICT && bad.Release.Id == svc.Goal.Stable.GetId() {
+	if bringsSecret(bad) {
+		for _, release := range fleet.Releases(svc.Goal) {
+			if secretsOf(release) == secretsOf(bad.Release) {
+				c.w.violate("P5", "the goal keeps the secret %s, although it was rejected in stage %s", secretsOf(release), bad.Stage)
+			}
+		}
+		return
+	}
+	if bad.Ending.Cause == api.Cause_CAUSE_VERDICT && codeOf(bad.Release) == codeOf(svc.Goal.Stable) {
 		return // A verdict never bars what the whole fleet has run.
 	}
 	for _, release := range fleet.Releases(svc.Goal) {
 		ranBefore := slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
 			return r.Release.Build == release.Build && r.Release.Sequence < bad.Release.Sequence
 		})
-		if release.Id == bad.Release.Id || release.Sequence > bad.Release.Sequence && !ranBefore {
+		if codeOf(release) == codeOf(bad.Release) || release.Sequence > bad.Release.Sequence && !ranBefore {
 			c.w.violate("P5", "the goal keeps build %s, although build %s was rejected in stage %s",
 				fleet.Short(release.Build), fleet.Short(bad.Release.Build), bad.Stage)
 		}
 	}
 }
 
-// checkStageOrder requires that a host activates only what has passed every stage and gate before its own. A withdrawal and a fallback
-// keep the newest secrets, so the code and the secrets of such a release may have passed in different releases.
+// checkStageOrder requires that a host activates only code that has passed every stage and gate before its own, and only with secrets that
+// its stage has been given.
 func (c *checker) checkStageOrder(h *host, release *api.Release) {
 	for stage := 1; stage <= h.stage() && !h.isCanary(); stage++ {
-		if why := c.whyNotPassed(stage, release); why != "" && !c.passedInParts(stage, release) {
+		if why := c.whyNotPassed(stage, release); why != "" {
 			c.w.violate("P4", "%s activated build %s%s", h.Name, fleet.Short(release.Build), why)
 		}
 	}
+	if h.stage() > 0 && !h.isCanary() && !c.order.given[releaseInStage{secretsOf(release), h.stage()}] {
+		c.w.violate("P4", "%s activated the secret %s, which no rollout has brought to its stage", h.Name, secretsOf(release))
+	}
 }
 
-func (c *checker) passedInParts(stage int, release *api.Release) bool {
-	passedWith := func(part func(*api.Release) string, values ...string) bool {
-		return slices.ContainsFunc(c.order.succeeded, func(r *api.Release) bool { return slices.Contains(values, part(r)) && c.whyNotPassed(stage, r) == "" })
-	}
-	// Secrets that an operator has put in the place of others need no gate that those had passed.
-	secrets := []string{secretsOf(release)}
-	for i := 0; i < len(secrets); i++ {
-		for _, former := range c.order.swapped[secrets[i]] {
-			if !slices.Contains(secrets, former) {
-				secrets = append(secrets, former)
-			}
-		}
-	}
-	joined := c.order.joined[fleet.ReleaseID(release.Build, release.Run)]
-	return joined && passedWith(codeOf, codeOf(release)) && passedWith(secretsOf, secrets...)
-}
-
-// noteJoined notes the releases in which an entry may have put code together with other secrets than it came with.
-func (c *checker) noteJoined(cmd *api.Command) {
+// followSecretsOfStages requires that a secret enters a stage only after its success in all before, and that whatever waits at a gate has the
+// secret of that gate's stage.
+func (c *checker) followSecretsOfStages(cmd *api.Command) {
 	svc, o := c.w.service(), &c.order
-	o.joined[svc.Goal.GetFallback().GetId()] = true
-	for _, a := range svc.Goal.GetAssignments() {
-		o.joined[a.Good.GetFallback().GetId()] = true
-	}
-	rollsBack := cmd.GetRollback() != nil || cmd.GetFail().GetCause() == api.Cause_CAUSE_VERDICT
-	for i, stage := range svc.Stages {
-		left := slices.Clone(stage.Good)
-		for _, waiting := range stage.Waiting {
-			left = append(left, waiting.Release)
+	if r := svc.Latest(); r != nil && (cmd.GetRotate() != nil || r.Previous == nil) {
+		stage, secret := int(r.StageIndex), secretsOf(r.Release)
+		if o.given[releaseInStage{secret, stage}] = true; stage > 0 && !o.provenIn[releaseInStage{secret, stage - 1}] {
+			c.w.violate("P4", "the secret %s entered stage %s before it had succeeded in the one before", secret, r.Stage)
 		}
-		for _, r := range left {
-			key, now := releaseInStage{r.Rollout, i}, secretsOf(r)
-			if former := o.secrets[key]; cmd.GetRollback().GetSecret() != "" && former != "" && former != now {
-				o.swapped[now] = append(o.swapped[now], former)
+	}
+	takesBack := cmd.GetRollback().GetSecret() != "" || cmd.GetFail() != nil && bringsSecret(svc.Latest())
+	for stage, gate := range svc.Stages {
+		stable := svc.StableIn(stage)
+		if stable == nil {
+			continue
+		}
+		key := releaseInStage{secretsOf(stable), stage}
+		if takesBack && o.provenIn[releaseInStage{key.release, 0}] {
+			o.given[key] = true
+		}
+		if o.provenIn[key] = true; !o.given[key] {
+			c.w.violate("P4", "stage %d has the secret %s, which no rollout has brought there", stage, key.release)
+		}
+		for _, waiting := range gate.Waiting {
+			if secretsOf(waiting.Release) != key.release {
+				c.w.violate("P4", "stage %d has the secret %s, and a release at its gate has %s", stage, key.release, secretsOf(waiting.Release))
 			}
-			o.secrets[key], o.joined[r.Id] = now, o.joined[r.Id] || rollsBack
 		}
 	}
+}
+
+// bringsSecret reports whether a rollout gives hosts another secret than they have.
+func bringsSecret(r *api.Rollout) bool {
+	return r.GetPrevious() != nil && secretsOf(r.Release) != secretsOf(r.Previous)
 }
 
 func codeOf(r *api.Release) string {
-	run := proto.CloneOf(r.Run)
+	run := proto.CloneOf(r.GetRun())
 	for _, ref := range fleet.SecretRefs(run) {
 		ref.Version, ref.Id = 0, ""
 	}
-	return fleet.ReleaseID(r.Build, run)
+	return fleet.ReleaseID(r.GetBuild(), run)
 }
 
 func secretsOf(r *api.Release) (ids string) {
@@ -197,8 +200,7 @@ func secretsOf(r *api.Release) (ids string) {
 
 // whyNotPassed ends a sentence about a release that has not passed a stage's gate, or is empty.
 func (c *checker) whyNotPassed(stage int, release *api.Release) string {
-	id := fleet.ReleaseID(release.Build, release.Run) // A borrowed host runs its stage's release under the id of a canary run.
-	spec := c.order.stages[stage]
+	id, spec := codeOf(release), c.order.stages[stage]
 	switch since, succeeded := c.order.succeededAt[releaseInStage{id, stage - 1}]; {
 	case !succeeded:
 		return ", which has not succeeded in the stage before " + spec.Name

@@ -33,7 +33,7 @@ func (v settings) addTo(run *api.Run) {
 type SettingsChange struct {
 	// Bad keeps every program from starting with the change.
 	Bad bool
-	// Hold and Retry are as in `fleetwave apply`. A secret has no retry.
+	// Hold and Retry are as in `fleetwave apply`. A secret has neither.
 	Hold, Retry bool
 }
 
@@ -51,7 +51,7 @@ func (s *Service) ChangeSettings(ctx context.Context, change SettingsChange) err
 func (s *Service) ChangeSecret(ctx context.Context, change SettingsChange) error {
 	value := []byte(s.newMark(change, true))
 	err := PlainOrder(ctx, func(key string) error {
-		_, err := s.bed.API.SetSecret(ctx, &api.SetSecretRequest{Key: key, Service: s.Name, Name: secretName, Value: value, RollOut: !change.Hold})
+		_, err := s.bed.API.SetSecret(ctx, &api.SetSecretRequest{Key: key, Service: s.Name, Name: secretName, Value: value, RollOut: true})
 		return err
 	})
 	if err != nil {

@@ -41,7 +41,7 @@ func (s *story) confirms(by string, request Request, rollout string) *story {
 
 func (s *story) sets(id string) *story {
 	s.Secrets, s.run.Secrets = append(s.Secrets, &api.Secret{Name: "password", Id: id}), map[string]*api.SecretRef{"P": {Name: "password", Id: id}}
-	return s.confirms("first", &api.SetSecretRequest{Key: id, Name: "password", RollOut: true}, "")
+	return s.confirms("first", &api.SetSecretRequest{Key: id, Name: "password", Value: []byte(id), RollOut: true}, "")
 }
 
 func (s *story) applies(by, value string, rollOut bool) *story {
@@ -84,9 +84,20 @@ func TestTheModelSeesEachKindOfWrong(t *testing.T) {
 	}
 	for want, tell := range map[string]func(*story){
 		"": func(s *story) {
-			s.applies("second", "two", true).ships("ab").rollsBack("r3").thaws().applies("second", "two", true).sets("v2").ships("abc").rests(says("c", "live", 1))
+			s.applies("second", "two", true).ships("ab").rollsBack("r3").thaws().applies("second", "two", true).ships("ab").sets("v2").ships("ab").ships("abc").rests(says("c", "live", 1))
 		},
-		"secret-falls":             func(s *story) { s.sets("v2").ships("abc").rollsBack("r3") },
+		"secret-falls":     func(s *story) { s.sets("v2").ships("ab").rollsBack("r3") },
+		"secret-with-code": func(s *story) { s.sets("v2").ships("abc") },
+		"same-secret-acts": func(s *story) {
+			s.Secrets = append(s.Secrets, &api.Secret{Name: "password", Id: "again"})
+			s.confirms("first", &api.SetSecretRequest{Key: "again", Name: "password", Value: []byte("v1"), RollOut: true}, "")
+		},
+		"code-ends-secret": func(s *story) {
+			release := &api.Release{Id: "r3", Build: "ab", Run: proto.CloneOf(s.sets("v2").run)}
+			ended := &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_OVERTAKEN}
+			s.Rollouts = append(s.Rollouts, &api.Rollout{Id: "r3", Previous: s.Stages[0].Stable, Release: release, Waves: []*api.Wave{{}}, Ending: ended})
+			s.rollsBack("r2")
+		},
 		"secret-waits-for-nothing": func(s *story) { s.sets("v2").rests() },
 		"removed-setting-returns":  func(s *story) { s.applies("first", "two", true).ships("ab").rollsBack("r3").thaws().ships("abc") },
 		"held-setting-ships":       func(s *story) { s.applies("first", "two", false).ships("ab") },

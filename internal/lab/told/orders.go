@@ -110,7 +110,7 @@ func (m *Model) checkFreezeAndBar(e event) {
 func (m *Model) followFreeze(e event) {
 	ship, _ := e.Request.(*api.StartRolloutRequest)
 	for _, r := range e.accepted {
-		if m.frozenAt != 0 && r.StageIndex == 0 && !ship.GetDespiteFreeze() {
+		if m.frozenAt != 0 && r.StageIndex == 0 && !ship.GetDespiteFreeze() && !m.bringsOnlySecrets(r) {
 			m.violate("freeze-ignored", "rollout %s has set out while the service is frozen", r.Id)
 		}
 	}
@@ -140,7 +140,7 @@ func (m *Model) followApprovals(e event) {
 		m.approved[e.rollout(e.Rollout).GetRelease().GetBuild()] = true
 	}
 	for _, r := range e.accepted {
-		if stages := e.Service.Service.Stages; len(stages) > 0 && stages[r.StageIndex].Approval && !m.approved[r.Release.Build] {
+		if stages := e.Service.Service.Stages; len(stages) > 0 && stages[r.StageIndex].Approval && !m.approved[r.Release.Build] && !m.bringsOnlySecrets(r) {
 			m.violate("unapproved", "rollout %s takes build %s to stage %s", r.Id, short(r.Release.Build), r.Stage)
 		}
 	}

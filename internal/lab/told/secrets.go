@@ -18,8 +18,8 @@ type secret struct {
 type version struct {
 	id, value string
 	setAt     Moment
-	// held says that it was set with --hold, and wentOut that some rollout has had it.
-	held, wentOut bool
+	// stopped says that an operator or a restore has interrupted a rollout of it. It may then wait for a thaw.
+	stopped bool
 	// takenBack says that `rollback --secret` has removed it, and objectedTo that the fleet has had another reason to reject it.
 	takenBack, objectedTo bool
 	// lost says that the controllers have been restored from an older backup.
@@ -54,20 +54,48 @@ func (m *Model) followSecrets(e event) {
 	}
 	for _, name := range m.secretNames() {
 		for _, r := range e.undone {
-			if v := m.versionIn(r.Release, name); v != nil && v != m.versionIn(r.Previous, name) && e.rollback() == nil && e.blamesSettingsOf(r) {
-				v.objectedTo = true
+			if v := m.broughtVersion(r, name); v != nil {
+				m.noteUndoneVersion(e, r, v)
 			}
 		}
 		for _, r := range e.accepted {
-			v, former := m.versionIn(r.Release, name), m.versionIn(r.Previous, name)
-			if v != nil && former != nil && v != former && v.held && !v.wentOut && r.StageIndex == 0 && r.Release.Build == r.Previous.Build {
-				m.violate("held-secret-ships", "rollout %s brings %s to the stable build", r.Id, v.id)
-			}
-			if v != nil {
-				v.wentOut = true
+			if v := m.broughtVersion(r, name); v != nil && !keepsCode(r) && !e.restores() {
+				m.violate("secret-with-code", "rollout %s brings %s together with a build or a file", r.Id, v.id)
 			}
 		}
 	}
+}
+
+// broughtVersion returns the version of a secret that a rollout gives to hosts in place of another, or nil.
+func (m *Model) broughtVersion(r *api.Rollout, name string) *version {
+	if v, former := m.versionIn(r.Release, name), m.versionIn(r.Previous, name); former != nil && v != former {
+		return v
+	}
+	return nil
+}
+
+func keepsCode(r *api.Rollout) bool {
+	return r.Release.Build == r.Previous.GetBuild() && len(broughtBy(r)) == 0
+}
+
+// bringsOnlySecrets reports whether a rollout needs neither a thaw nor an approval.
+func (m *Model) bringsOnlySecrets(r *api.Rollout) bool {
+	return keepsCode(r) && slices.ContainsFunc(m.secretNames(), func(name string) bool { return m.broughtVersion(r, name) != nil })
+}
+
+func (e event) restores() bool {
+	_, keeps := e.Request.(*api.KeepRequest)
+	return keeps
+}
+
+// noteUndoneVersion requires that no order about code ends the rollout of a version that hosts have been given.
+func (m *Model) noteUndoneVersion(e event, r *api.Rollout, v *version) {
+	_, ships := e.Request.(*api.StartRolloutRequest)
+	if (ships || e.rollback() != nil) && r.Withdrawal == nil && len(r.Waves) > 0 {
+		m.violate("code-ends-secret", "{%v} has ended rollout %s, and hosts lose %s", e.Request, r.Id, v.id)
+	}
+	v.objectedTo = v.objectedTo || e.rollback() == nil && r.Withdrawal == nil && e.blamesSettingsOf(r)
+	v.stopped = v.stopped || r.PausedBy != "" || r.Ending.Cause == api.Cause_CAUSE_ABORTED || e.restores()
 }
 
 func (m *Model) noteVersion(e event, request *api.SetSecretRequest) {
@@ -80,12 +108,25 @@ func (m *Model) noteVersion(e event, request *api.SetSecretRequest) {
 			id = listed.Id
 		}
 	}
+	if len(s.versions) > 0 {
+		// After a restore the controllers may not know the newest value.
+		newest := s.versions[len(s.versions)-1]
+		if same := newest.value == string(request.Value); same && id == newest.id && !newest.lost {
+			return
+		} else if same && !s.unsure && !newest.lost && !m.awaitsKeep && !request.Retry && isListed(e.View, newest) {
+			m.violate("same-secret-acts", "%s has been set to its value, and %s has followed %s", request.Name, id, newest.id)
+		}
+	}
 	// The repeat of an order that a restore has lost may make the very same version again.
 	s.versions = slices.DeleteFunc(s.versions, func(v *version) bool { return v.lost && v.id == id && v.value == string(request.Value) })
 	if id == "" || slices.ContainsFunc(s.versions, func(v *version) bool { return v.id == id }) {
 		m.violate("secret-lost", "%s has been set, and no new version is listed", request.Name)
 	}
-	s.versions, s.changedAt, s.unsure = append(s.versions, &version{id: id, value: string(request.Value), setAt: m.now, held: !request.RollOut}), m.now, false
+	s.versions, s.changedAt, s.unsure = append(s.versions, &version{id: id, value: string(request.Value), setAt: m.now}), m.now, false
+}
+
+func isListed(view View, v *version) bool {
+	return slices.ContainsFunc(view.Secrets, func(listed *api.Secret) bool { return listed.Id == v.id })
 }
 
 // newestGivenOut returns the newest version that any host was to run before the event at hand, or nil.
@@ -107,7 +148,7 @@ func (m *Model) checkSecretsOfGoal(e event) {
 			case v == nil:
 			case v.takenBack:
 				m.violate("secret-returns", "the goal has %s, which has been rolled back", v.id)
-			case !v.lost && !slices.ContainsFunc(e.Secrets, func(listed *api.Secret) bool { return listed.Id == v.id }):
+			case !v.lost && !isListed(e.View, v):
 				m.violate("secret-lost", "the goal has %s, which the controllers no longer keep", v.id)
 			}
 		}
@@ -130,17 +171,24 @@ func (m *Model) checkNoFall(name string, from, to *api.Release) {
 	}
 }
 
-// checkSecretsAtRest requires that the newest version of each secret in use runs, or has a reason not to.
+// checkSecretsAtRest requires that the newest version of each secret in use runs in every stage, whatever the gates and even in a freeze,
+// or has a reason not to.
 func (m *Model) checkSecretsAtRest(v View) {
 	for _, name := range m.secretNames() {
 		s := m.secrets[name]
-		newest, inUse := s.versions[len(s.versions)-1], m.versionIn(v.Stages[0].Stable, name)
-		switch rejected := slices.Contains(v.Service.PendingSettings.GetRejectedSecrets(), name); {
-		case s.unsure || inUse == nil || inUse == newest || newest.takenBack:
-		case rejected && !newest.objectedTo:
-			m.violate("secret-rejected-for-nothing", "%s is shown as rejected", newest.id)
-		case !rejected && !newest.held && v.Service.FrozenBecause == "":
-			m.violate("secret-waits-for-nothing", "hosts have %s, and %s does not roll out: {%v}", inUse.id, newest.id, v.Service.PendingSettings)
+		newest := s.versions[len(s.versions)-1]
+		for i, stage := range v.Stages {
+			inUse := m.versionIn(stage.Stable, name)
+			shownAsRejected := slices.Contains(v.Service.PendingSettings.GetRejectedSecrets(), name)
+			switch {
+			case s.unsure || inUse == nil || inUse == newest || newest.takenBack:
+			case shownAsRejected && !newest.objectedTo:
+				m.violate("secret-rejected-for-nothing", "%s is shown as rejected", newest.id)
+			case shownAsRejected || newest.stopped && v.Service.FrozenBecause != "":
+			case newest.objectedTo && m.versionIn(v.Stages[0].Stable, name) == nil: // Only what the first stage uses is shown.
+			default:
+				m.violate("secret-waits-for-nothing", "stage %d has %s, and %s does not roll out: {%v}", i, inUse.id, newest.id, v.Service.PendingSettings)
+			}
 		}
 	}
 }

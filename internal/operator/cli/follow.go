@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -53,12 +52,6 @@ func (a *app) watch(ctx context.Context, name string, revision uint32) (ending e
 			return &exitError{ExitUnknown, err}
 		case err != nil:
 			return err
-		case slices.Contains(rollout.KeptRevisions, revision):
-			a.notef("Hosts keep the secret of revision %d, although rollout %s was rolled back.", revision, rollout.Id)
-			if rollout.Id == followed {
-				return nil
-			}
-			return a.show(rollout, func() {})
 		case rollout.Id == followed:
 			return ending
 		}
@@ -243,6 +236,8 @@ func adviceAfterRollback(r *api.Rollout) string {
 		return "\nThe build may be shipped again. This is an incident: first mend whatever the stable build needs too."
 	case cause == api.Cause_CAUSE_VERDICT && !r.SettingsOnly:
 		return "\nTo see what the program printed, run `fleetwave logs program " + r.Service + " --failing`."
+	case cause == api.Cause_CAUSE_VERDICT && fleet.IsRotation(r):
+		return "\nThe secret is held responsible, and not the build. If it needs a new build or other settings, give it a new name in the file."
 	case cause == api.Cause_CAUSE_VERDICT:
 		return "\nThe settings are held responsible, and not the build. If they need a new build, apply them again with --hold."
 	}

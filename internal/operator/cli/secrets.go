@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,22 +23,23 @@ func (a *app) secretCommand() *cobra.Command {
 }
 
 func (a *app) secretSetCommand() *cobra.Command {
-	var hold bool
+	var hold, retry bool
 	c := a.order("set SERVICE NAME", "Store a secret's value from standard input, and roll it out",
 		func(ctx context.Context, key string, args []string) error {
+			if hold {
+				return usageError("a secret can no longer be held: it rolls out by itself, on the build that hosts run. " +
+					"If only new code can use the value, give it a new name, and apply the file that uses that name with --hold")
+			}
 			value, err := a.readSecret(ctx)
 			if err != nil {
 				return refusedError(err)
 			}
 			set, err := a.client.SetSecret(ctx,
-				&api.SetSecretRequest{Key: key, Service: args[0], Name: args[1], Value: value, RollOut: !hold})
+				&api.SetSecretRequest{Key: key, Service: args[0], Name: args[1], Value: value, RollOut: true, Retry: retry})
 			if err != nil {
 				return orderError(err, key)
 			}
-			return a.show(set, func() {
-				a.printf("Stored version %d of secret %s, for %s.", set.Version, args[1], args[0])
-				a.printOutlook(args[0], set.PendingSettings)
-			})
+			return a.show(set, func() { a.printSecretSet(args[0], args[1], set) })
 		})
 	// The usual message for a wrong number of arguments could repeat a value that was given as one.
 	c.Args = func(_ *cobra.Command, args []string) error {
@@ -46,8 +48,63 @@ func (a *app) secretSetCommand() *cobra.Command {
 		}
 		return nil
 	}
-	holdFlag(c, &hold)
+	c.Flags().BoolVar(&retry, "retry", false, "send the value out again, if it is that of the newest version and has been rejected")
+	c.Flags().BoolVar(&hold, "hold", false, "")
+	_ = c.Flags().MarkHidden("hold") // It is there only to say what has taken its place.
 	return c
+}
+
+func (a *app) printSecretSet(service, name string, set *api.SetSecretResponse) {
+	pending := set.PendingSettings
+	if !set.Unchanged {
+		a.printf("Stored version %d of secret %s, for %s.", set.Version, name, service)
+	} else {
+		a.printf("Nothing has changed: version %d of secret %s, for %s, has this value already.", set.Version, name, service)
+	}
+	switch {
+	case set.Unchanged && slices.Contains(pending.GetRejectedSecrets(), name):
+		a.printf("That version was rejected, and stays out. To try it again, add --retry.")
+	case set.Unchanged:
+	case slices.Contains(pending.GetDueSecrets(), name):
+		a.printRollsOut(service, pending.Revision)
+	default:
+		a.printOutlook(service, pending)
+	}
+}
+
+// secretStartsWithin is how long a ship waits for the rollout of a new secret to begin. The leader needs 3 s, unless hosts are missing or an
+// earlier try has failed, and then the ship may be the cure.
+const secretStartsWithin = 10 * time.Second
+
+// awaitSecrets lets the new secrets of a service reach its hosts before a build does, which is what `secret set` and then `ship` asks for.
+// It leaves every refusal to the order itself.
+func (a *app) awaitSecrets(ctx context.Context, request *api.StartRolloutRequest, view *progress) {
+	for awaited, idleSince := "", time.Now(); ; {
+		var now *api.GetServiceResponse
+		var running *api.Rollout
+		bestEffort(ctx, func(ctx context.Context) (err error) {
+			now, err = a.client.GetService(ctx, &api.GetServiceRequest{Service: request.Service})
+			if now.GetActiveRollout() != "" && len(fleet.SecretRefs(now.GetGoal().GetStable().GetRun())) > 0 {
+				running, err = a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: now.ActiveRollout})
+			}
+			return err
+		})
+		switch {
+		case now.GetFrozenBecause() != "" && !request.DespiteFreeze:
+			return
+		case fleet.IsRotation(running) && (running.PausedBy == "" || running.Ending != nil):
+			if idleSince = time.Now(); awaited != running.Id {
+				awaited = running.Id
+				view.line("Waiting for rollout %[1]s, of secret %[2]s, to end. To go ahead without that secret, run `fleetwave abort %[1]s`.",
+					running.Id, fleet.NewVersions(running)[0].Name)
+			}
+		case now.GetActiveRollout() != "" || len(now.GetPendingSettings().GetDueSecrets()) == 0 || time.Since(idleSince) > secretStartsWithin:
+			return
+		}
+		if !wait.Sleep(ctx, settingsPoll) {
+			return
+		}
+	}
 }
 
 // readSecret reads all of standard input or, on a terminal, one line without showing it.

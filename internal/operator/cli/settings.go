@@ -33,8 +33,12 @@ func (a *app) printOutlook(service string, pending *api.PendingSettings) {
 	case pending.Frozen:
 		a.printf("%s is frozen. Revision %d of the settings will roll out after `fleetwave thaw %[1]s`, or with a `ship`.", service, pending.Revision)
 	default:
-		a.printf("Revision %d of the settings will roll out by itself: follow it with `fleetwave watch %s --revision %[1]d`.", pending.Revision, service)
+		a.printRollsOut(service, pending.Revision)
 	}
+}
+
+func (a *app) printRollsOut(service string, revision uint32) {
+	a.printf("Revision %d of the settings will roll out by itself: follow it with `fleetwave watch %s --revision %[1]d`.", revision, service)
 }
 
 // awaitSettings returns the rollout of a revision of a service's settings, once it has begun. Zero means those that are about to roll

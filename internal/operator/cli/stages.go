@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -57,6 +58,9 @@ func addStages(t *table, stages []*api.StageStatus) {
 		text := fmt.Sprintf("%s on %s", count(stage.Hosts, "host"), describeStable(stage))
 		if stage.Rollout != "" {
 			text += "; rollout " + stage.Rollout + " is running"
+		}
+		if len(stage.OlderSecrets) > 0 {
+			text += "; has an older version of secret " + strings.Join(stage.OlderSecrets, ", ")
 		}
 		t.add("Stage "+stage.Name, text)
 		for _, gate := range stage.Waiting {

@@ -73,7 +73,7 @@ def count_up(f: Fleet, leader: str, answered: threading.Semaphore) -> None:
     """Gives a burst of orders without a pause. Each is repeated until it has run, or is given up if it is first refused."""
     conn = f.connection(leader, 5)
     for _ in range(BURST):
-        body = {"key": f.key(), "service": "filler", "name": random.choice(COUNTERS), "value": encoded("x")}
+        body = {"key": f.key(), "service": "filler", "name": random.choice(COUNTERS), "value": encoded(f.key())}
         began = now()
         for attempt in itertools.count():
             sent = now()
@@ -223,9 +223,9 @@ def rollback_to(f: Fleet) -> None:
 
 @scenario(50, hosts=4)
 def secrets_across_a_rollback(f: Fleet) -> None:
-    """A password is changed after a build, and then with one. Both builds are rolled back, through faults, and the old ones stay unused."""
-    def set_password(value: str, roll_out: bool) -> None:
-        f.must("D50", "SetSecret", service="app", name="password", value=encoded(value), rollOut=roll_out)
+    """A password is changed after a build, and then just before one. Both builds are rolled back, through faults, and the old ones stay unused."""
+    def set_password(value: str) -> None:
+        f.must("D50", "SetSecret", service="app", name="password", value=encoded(value), rollOut=True)
 
     def all_have(value: str) -> None:
         def have() -> bool:
@@ -246,17 +246,17 @@ def secrets_across_a_rollback(f: Fleet) -> None:
                 f.reboot("h3")
                 f.due("P8", "v1", 30, "a host reboots cut off", ["h3"])
 
-    set_password("one", roll_out=False)
+    set_password("one")
     f.run = {"secrets": {"PASSWORD": {"name": "password"}}}
     f.apply()
     f.settle("v1")
     second = f.settle("v2")
-    set_password("two", roll_out=True)
+    set_password("two")
     all_have("two")
     roll_back(second, "two")
-    set_password("three", roll_out=False)
-    third = f.settle("v3")
+    set_password("three")
     all_have("three")
+    third = f.settle("v3")
     roll_back(third, "three")
     with leader_falls(f):
         insist(f, "D50", "rollback", "app", "--secret", "password")
