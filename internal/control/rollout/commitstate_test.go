@@ -118,6 +118,9 @@ func TestTheCommitThatWasReallyBuiltIsShownAndCanBeLookedUp(t *testing.T) {
 	if err != nil || where.Commit.Id != "sound" || !slices.Equal(where.Lacks, []string{"slow"}) || where.BuiltFrom != status.StableBuiltFrom {
 		t.Errorf("the answer is %v, %v", where, err)
 	}
+	if w.runFor(time.Second); !strings.HasPrefix(w.waitingFor(), "new commits, which ship without the held commit slow") {
+		t.Errorf("the service waits for %s", w.waitingFor())
+	}
 	if held := status.Held[0].State; held.Stage != "held" || held.Reason != api.CommitState_REASON_HELD {
 		t.Errorf("the held commit is %v", held)
 	}
@@ -159,5 +162,30 @@ func TestABuildIsNotCalledReadyWhileItMayHaveOneCopy(t *testing.T) {
 		if r.runFor(step.after); r.leader.Readiness(r.Svc().Build(id)) != step.want {
 			t.Errorf("when %s, it is %v", step.what, r.leader.Readiness(r.Svc().Build(id)))
 		}
+	}
+}
+
+func TestAFailureThatCIReportsDuringItsCommitsRolloutCountsOnlyIfThatFails(t *testing.T) {
+	for name, succeeds := range map[string]bool{"it succeeds": true, "it fails": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newCIRig(t)
+			r.Merge("hung", "next")
+			r.publish("next")
+			r.runUntil("a rollout", func() bool { return r.Svc().Running() != nil })
+			carrier := r.Svc().Running()
+			r.Must(&api.Command{By: "ci", Kind: &api.Command_Publish{Publish: &api.PublishRequest{Commit: "hung", Failure: "it timed out"}}})
+			r.wantState("hung", "rolling_out", api.CommitState_REASON_IN_ROLLOUT)
+			if len(r.Culprits()) > 0 {
+				t.Fatalf("the culprits are %v", r.Culprits())
+			}
+			if succeeds {
+				wantSuccess(t, r.ending(carrier))
+			} else {
+				r.Must(&api.Command{Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: carrier.Id, Cause: api.Cause_CAUSE_VERDICT, Reason: "bad"}}})
+			}
+			if r.runFor(time.Minute); slices.Contains(r.Culprits(), "hung") == succeeds {
+				t.Errorf("in the end the culprits are %v", r.Culprits())
+			}
+		})
 	}
 }
