@@ -181,7 +181,8 @@ func TestAFailureThatCIReportsDuringItsCommitsRolloutCountsOnlyIfThatFails(t *te
 			if succeeds {
 				wantSuccess(t, r.ending(carrier))
 			} else {
-				r.Must(&api.Command{Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: carrier.Id, Cause: api.Cause_CAUSE_VERDICT, Reason: "bad"}}})
+				r.crashes = is("next")
+				r.ending(carrier)
 			}
 			if r.runFor(time.Minute); slices.Contains(r.Culprits(), "hung") == succeeds {
 				t.Errorf("in the end the culprits are %v", r.Culprits())
