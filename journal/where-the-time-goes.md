@@ -90,7 +90,7 @@ it is filed under, so the time of that canary run falls under the wait for the t
   Builders compute 7% of the time, and no rollout at all ran for 103 s after the first bad commit. So the first thing to change is the order of work, and not the cost of any step.
 - **A build of 10 s takes 20 s with its upload.** The stores send 26 of their 40 Mbit/s on average, and take 43% of a core, for commits that change 0.5% of the bytes. Who fetches that much was not found out.
 - **A rollout with 10 s of bakes takes 34 s.** The last wave needs 3 to 20 s until 90% have started, although 90% had the build before the rollout began. Meanwhile 16 hosts on 3 cores each hash 200 MB again,
-  and assemble the next build. The two last rollouts, of builds that every host had long held, took 12 s. Hosts in the three far regions also logged that permits came too late or not at all.
+  and assemble the next build. The two last rollouts, which started no program because their bytes were live already, took 12 s. Hosts in the three far regions also logged that permits came too late or not at all.
 - **In the ship the links are the limit up to 90%:** hosts received 15.9 of their 20 Mbit/s.
 - **The tail is slower machines.** From 90% to the last host is 34 s in the ship, and 21 s in the median rollout. The last 40 hosts to start were mostly one to three whole machines. One of them was among the last
   in six of seven rollouts. Some thread there waited for a core 89 to 99% of the time, against 39% on the median machine in the ship. No fault was injected. A success needs 99.5%, which here excuses 20 hosts,
