@@ -12,6 +12,7 @@ MODULE = "github.com/fleetwave/fleetwave/"
 FLEET_CORES = 4  # for a job whose tests start fleets, however many it runs at once
 JOB_SECONDS = 240  # A suite is divided into jobs of about this length.
 UNKNOWN_SECONDS = 60  # for a test that seconds.tsv does not have
+SMALL_PACKAGE_BYTES = 12_000  # of tests. One core does for such a package.
 
 # The detector cannot see into the programs that the first three build and drive. The others play each run on one goroutine.
 NO_RACE = r"cmd/fleetwave-lab|examples|deploy|internal/control/(state|rollout)|internal/lab/explore|test/model"
@@ -102,12 +103,13 @@ def go_suites() -> Iterator[Suite]:
         source = "".join(path.read_text() for path in (ROOT / package).glob("*_test.go"))
         race, on_disk = not re.fullmatch(NO_RACE, package), bool(re.fullmatch(ABOUT_DISKS, package))
         varies = bool(re.search(DEPENDS_ON_CONFIGURATION, source))
-        root = varies or not race or bool(re.search(f"({long_packages})$", line) or re.search(long_tests, source))
+        long = bool(re.search(f"({long_packages})$", line) or re.search(long_tests, source))
+        root = varies or long or not race
         for part in ["root"] * root + ["race"] * race:
             if package in DIVIDED:
                 yield from divided_suites(part, package)
                 continue
-            cores = 1 if len(source) < 12_000 else FLEET_CORES if "t.Parallel()" in source else 2
+            cores = FLEET_CORES if long or "t.Parallel()" in source else 2 if len(source) > SMALL_PACKAGE_BYTES else 1
             pattern = long_tests if re.fullmatch(PURE, package) else ""
             yield Suite(part, package, [""], fixed(*go_test(package, part == "race", cores + 1, pattern)), cores,
                         on_disk=on_disk, may_skip=part == "race" and root)
