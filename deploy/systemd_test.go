@@ -187,6 +187,9 @@ func TestThePackageUnderARealSystemd(t *testing.T) {
 	t.Log("join")
 	join := func(role, tokenFlag, address, flags string) string {
 		token := strings.TrimSpace(fleet.Do(t, "token", "create", "--role", role, tokenFlag))
+		if role == "agent" {
+			flags = "--bind 127.0.0.1 " + flags // The machine may add no route for remote clients, since it shares this one's network.
+		}
 		return fmt.Sprintf("FLEETWAVE_TOKEN=%s fleetwave-join %s --name %[2]s --region eu-west --advertise %s --listen %[3]s %s",
 			token, role, address, flags)
 	}
@@ -262,7 +265,7 @@ func TestProgramsAreDrainedUnderARealSystemdWhereverTheDataFolderIs(t *testing.T
 	m.do("dpkg --install /fleetwave.deb")
 	agent, web := supervisortest.Address(), supervisortest.Address()
 	token := strings.TrimSpace(fleet.Do(t, "token", "create", "--role", "host", "--any-host"))
-	m.do("FLEETWAVE_TOKEN=%s fleetwave-join agent --name agent --region eu-west --advertise %s --listen %[2]s --data /srv/large-disk", token, agent)
+	m.do("FLEETWAVE_TOKEN=%s fleetwave-join agent --name agent --bind 127.0.0.1 --region eu-west --advertise %s --listen %[2]s --data /srv/large-disk", token, agent)
 	build := filepath.Join(t.TempDir(), "server")
 	devtest.Run(t, "cp", supervisortest.Command("")[0], build)
 	write(t, dir+"/web.yaml", "name: web\nhosts: {name: agent}\nrollout: {waves: [100], bake: 0s}\nrun: {command: [./server, program, v1], listen: '"+web+"', health: {http: /health}}\n")

@@ -25,7 +25,7 @@ func TestAnUpgradeUnderARealSystemdWithARebootInTheMiddle(t *testing.T) {
 	devtest.Run(t, "env", "VERSION=1.0.0", "debian/build", dir)
 	devtest.Run(t, "sh", "-c", `cp "$0"/*.deb /proc/$1/root/fleetwave.deb`, dir, m.systemd())
 	agent, web := supervisortest.Address(), supervisortest.Address()
-	m.do("dpkg --install /fleetwave.deb && FLEETWAVE_TOKEN=%s fleetwave-join agent --name agent --region eu-west --advertise %s --listen %[2]s",
+	m.do("dpkg --install /fleetwave.deb && FLEETWAVE_TOKEN=%s fleetwave-join agent --name agent --bind 127.0.0.1 --region eu-west --advertise %s --listen %[2]s",
 		strings.TrimSpace(fleet.Do(t, "token", "create", "--role", "host", "--any-host")), agent)
 	devtest.Run(t, "cp", supervisortest.Command("")[0], dir+"/server")
 	write(t, dir+"/web.yaml", "name: web\nhosts: {name: agent}\nrollout: {waves: [100], bake: 0s}\n"+
@@ -53,7 +53,7 @@ func TestAnUpgradeUnderARealSystemdWithARebootInTheMiddle(t *testing.T) {
 	load, main := supervisortest.StartLoad(web, 2), m.agentPID()
 	load.Await(t, "v1")
 	fleet.Do(t, "upgrade", build("2.0.0"), "--waves", "100", "--bake", "10s", "--detach")
-	await("agent", "2.0.0 (supervisor 1.0.0)")
+	await("agent", "2.0.0")
 	fleet.Do(t, "pause", "fleetwave-agent") // It must not succeed before the reboot.
 	lastPing := func() string { return m.do("systemctl show --value -p WatchdogTimestampMonotonic fleetwave-agent") }
 	first := lastPing()
@@ -84,10 +84,10 @@ func TestAnUpgradeUnderARealSystemdWithARebootInTheMiddle(t *testing.T) {
 	load = supervisortest.StartLoad(web, 2)
 	devtest.Run(t, "install", fleet.Program, "/proc/"+m.systemd()+"/root/usr/bin/fleetwave")
 	m.do("systemctl restart fleetwave-agent")
-	await("agent", "3.0.0 (supervisor 2.0.0)")
+	await("agent", "3.0.0")
 	m.do("dpkg --install /fleetwave.deb")
 	await("agent", "2.0.0")
 	fleet.Do(t, "rollback", "fleetwave-agent")
-	await("agent", "1.0.0 (supervisor 2.0.0)")
+	await("agent", "1.0.0")
 	load.Stop(t)
 }

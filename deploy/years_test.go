@@ -104,7 +104,7 @@ func TestUpgradeOneNodeAtATimeUnderLoad(t *testing.T) {
 	if after := programs(); after != before || strings.Count(after, "pid ") != len(hosts) {
 		t.Errorf("the programs were\n%sand are\n%s", before, after)
 	}
-	// The supervisors are still those of the first binary, which is no longer on the disk.
+	// The supervisors of the first binary, which is no longer on the disk, may still be handing over.
 	fleet.Do(t, prepare(t, fleet, "web", "two", "0s")...)
 	clients.Await(t, "two")
 

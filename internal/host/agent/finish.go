@@ -29,7 +29,7 @@ func watchWhatIsLeft(ctx context.Context, config Config, volumes *volume.Keeper)
 			left = append(left, "install the new package")
 		}
 		if !filesAreOut.Load() {
-			left = append(left, "a program has files under the agent's --data: drain the host once, so that they move out")
+			left = append(left, "a program has files under the agent's --data: drain the host once, and move any that stay in users or volumes there")
 		}
 		return left
 	}

@@ -3,22 +3,20 @@ package volume
 import (
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // HasFilesInDataFolder reports whether a program's files lie inside the agent's data folder, where versions before 0.4.0 put them.
-// Emptying that folder would delete them. They move out at the next start with no program running.
+// Emptying that folder would delete them. Most move out at the next start with no program running.
 func (k *Keeper) HasFilesInDataFolder() bool {
-	folders, _ := filepath.Glob(filepath.Join(k.DataDir, usersName, "*.home"))
-	if !k.linksHaveOwnDisk() {
-		services, _ := os.ReadDir(filepath.Join(k.DataDir, volumesName))
-		for _, service := range services {
-			folders = append(folders, filepath.Join(k.DataDir, volumesName, service.Name()))
-		}
+	users := filepath.Join(k.DataDir, usersName)
+	homeHasFiles := func(id uint32) bool { return isDir(HomeIn(users, id)) && HasKeptFiles(HomeIn(users, id)) }
+	if slices.ContainsFunc(usersWithHomes(users), homeHasFiles) {
+		return true
 	}
-	for _, folder := range folders {
-		if isDir(folder) && !IsEmpty(folder) {
-			return true
-		}
-	}
-	return false
+	volumes := filepath.Join(k.DataDir, volumesName)
+	services, _ := os.ReadDir(volumes)
+	return !k.linksHaveOwnDisk() && slices.ContainsFunc(services, func(service os.DirEntry) bool {
+		return service.IsDir() && !IsEmpty(filepath.Join(volumes, service.Name()))
+	})
 }
