@@ -109,3 +109,12 @@ func TestOnlyAnOrderTakesAHomeOutOfData(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreDoesNotTakeAHomeOutOfData(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	last := restoredAfter(l, func() { l.Must(&api.Command{Kind: &api.Command_KeepHome{KeepHome: "h2"}}) })
+	if kept(l, last); !l.Svc().HomeIsData() {
+		t.Errorf("it is data through %d", l.Svc().DataHomeThrough)
+	}
+}

@@ -114,6 +114,7 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 	svc.skipLostSequences(cmd.LastGoal)
 	barred := s.barWithdrawn(svc, last)
 	svc.recoverBars(last)
+	svc.DataHomeThrough = max(svc.DataHomeThrough, cmd.LastGoal.GetDataHomeThrough())
 	if dropsSharing {
 		svc.dropStartFirst()
 	}

@@ -14,3 +14,11 @@ func TestAServiceThatLacksReplaceIsAProblemThatExplainsItsWait(t *testing.T) {
 		t.Errorf("got %+v", problems)
 	}
 }
+
+func TestAProgramThatFailedAsItStoppedIsAProblem(t *testing.T) {
+	old := &api.OldPrograms{FailedToStop: &api.SomeHosts{Count: 1, Names: []string{"h1"}}}
+	problems := dataProblems(&api.ServiceStatus{Service: "db", Health: &api.ServiceHealth{OldPrograms: old}})
+	if len(problems) != 1 || !strings.Contains(problems[0].Title, "failed as it stopped on h1") {
+		t.Errorf("got %+v", problems)
+	}
+}
