@@ -20,9 +20,14 @@ for key in $keys; do
 	cat $key > /dev/null && loot="$loot read"
 	ln $key $TMPDIR/link && cat $TMPDIR/link > /dev/null && loot="$loot linked"
 	grep -q KEY /proc/[0-9]*/root$key && loot="$loot proc"
+	chmod 600 $key && loot="$loot chmod"
 done
 grep -qa FLEETWAVE_MARK /proc/[0-9]*/environ && loot="$loot environment"
 touch %s/planted && loot="$loot wrote"
+chmod 755 $0 && loot="$loot changed-its-own-file"
+grep -qa 'contro[l]ler' /proc/[0-9]*/cmdline && loot="$loot saw-the-controller"
+grep -q '^CapEff:.0*$' /proc/self/status || loot="$loot capabilities"
+echo true > $TMPDIR/helper && chmod +x $TMPDIR/helper && $TMPDIR/helper || loot="$loot (and it cannot make a helper)"
 echo scratch > $(mktemp) || loot="$loot (and it has no temporary folder)"
 echo "tried $(echo $keys | wc -w) keys and got:$loot."
 `

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/analysis"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/agent"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
@@ -280,6 +281,9 @@ func (f *Fleet) spawn(n *api.Node, token string) error {
 		f.dataDir(n.Name), "--listen", n.Address, "--metrics-listen", f.MetricsAddress(n)}
 	if n.Role != api.Role_ROLE_CONTROLLER {
 		args = append(args, "--name", n.Name, "--region", n.Region, "--advertise", n.Address)
+	}
+	if n.Role == api.Role_ROLE_CONTROLLER && analysis.CheckNamespaces() != nil {
+		args = append(args, "--trust-comparisons")
 	}
 	if n.Role == api.Role_ROLE_BUILDER {
 		args = append(args, "--trust-committers")

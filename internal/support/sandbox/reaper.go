@@ -94,6 +94,11 @@ func (c Command) start(network *os.File) (pid int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	if c.Namespaces != nil { // The command must not be able to undo the mounts.
+		if err := unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0); err != nil {
+			return 0, fmt.Errorf("prctl: %w", err)
+		}
+	}
 	if c.User != nil || c.Files != nil {
 		if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 			return 0, fmt.Errorf("prctl: %w", err)

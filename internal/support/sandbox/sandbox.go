@@ -74,7 +74,7 @@ func (c Command) Run(ctx context.Context, stdin io.Reader, stdout, stderr io.Wri
 	reaper.ExtraFiles = []*os.File{theirs}
 	reaper.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if c.Namespaces != nil {
-		reaper.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID | syscall.CLONE_NEWNS | syscall.CLONE_NEWIPC
+		c.Namespaces.addTo(reaper.SysProcAttr)
 	}
 	reaper.Cancel = func() error { return syscall.Shutdown(pair[0], syscall.SHUT_WR) }
 	reaper.WaitDelay = stopWait

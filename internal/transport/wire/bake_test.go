@@ -6,12 +6,12 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-func TestWavesGetABakeUnlessOneIsStated(t *testing.T) {
-	for stated, want := range map[string]int64{``: 10_000, `, "bakeMs": 0`: 0, `, "bake_ms": "5"`: 5} {
+func TestABakeOfZeroIsToldFromNone(t *testing.T) {
+	for stated, want := range map[string]bool{``: false, `, "bakeMs": 0`: true, `, "bake_ms": "0"`: true, `, "bakeMs": 5`: false} {
 		var request api.ApplyServiceRequest
 		err := strictJSON("json").Unmarshal([]byte(`{"service": {"policy": {"wavesPercent": [100]`+stated+`}}}`), &request)
-		if got := request.GetService().GetPolicy().GetBakeMs(); err != nil || got != want {
-			t.Errorf("with %q the bake is %d (%v)", stated, got, err)
+		if got := request.NoBake; err != nil || got != want {
+			t.Errorf("with %q no_bake is %t (%v)", stated, got, err)
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (strictJSON) Unmarshal(text []byte, message any) error {
 	}
 	switch request := message.(type) {
 	case *api.ApplyServiceRequest:
-		return cmp.Or(refuseIn(text, isNull), fillBake(text, request.GetService().GetPolicy()))
+		return cmp.Or(refuseIn(text, isNull), noteBake(text, request))
 	case *api.SetAccessRequest:
 		return refuseIn(text, widensGrant)
 	case *api.RollbackRequest, *api.ApproveRequest, *api.FindTargetRequest, *api.CreateTokenRequest, *api.SetLimitsRequest: // These do more for each field that is left out.
@@ -43,14 +43,14 @@ func (strictJSON) Unmarshal(text []byte, message any) error {
 	return nil
 }
 
-// fillBake gives waves the default bake if the request states none. Once it is decoded, that cannot be told from a bake of zero.
-func fillBake(text []byte, policy *api.Policy) error {
-	var request struct {
+// noteBake keeps the meaning of a bake of zero. Once it is decoded, that cannot be told from none.
+func noteBake(text []byte, request *api.ApplyServiceRequest) error {
+	var written struct {
 		Service struct{ Policy map[string]any }
 	}
-	err := json.Unmarshal(text, &request)
-	if stated := request.Service.Policy; len(policy.GetWavesPercent()) > 0 && stated["bakeMs"] == nil && stated["bake_ms"] == nil {
-		fleet.FillWaves(policy, false)
+	err := json.Unmarshal(text, &written)
+	if stated := written.Service.Policy; fleet.LacksBake(request.GetService().GetPolicy()) && (stated["bakeMs"] != nil || stated["bake_ms"] != nil) {
+		request.NoBake = true
 	}
 	return err
 }
