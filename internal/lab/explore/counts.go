@@ -34,6 +34,7 @@ const (
 	Merges            = "merge commits"
 	RevertsByHand     = "reverts by hand"
 	ForcePushes       = "force pushes"
+	ReplicasBehind    = "git replicas that were behind"
 	Culprits          = "culprits named"
 	Holds             = "commits held"
 	RevertsPushed     = "reverts"

@@ -32,7 +32,7 @@ func TestNoSeedBreaksAPromise(t *testing.T) {
 	})
 	for _, what := range []string{
 		Faults, OutagesBegun, Elections, Successes, Rollbacks, Withdrawals, StopsFirst, TurnsGiven, CanaryPasses, CanaryFailures,
-		StageEntries, LateVerdicts, SettingsChanges, BarsLifted, Merges, RevertsByHand, ForcePushes, Culprits, RevertsPushed,
+		StageEntries, LateVerdicts, SettingsChanges, BarsLifted, Merges, RevertsByHand, ForcePushes, ReplicasBehind, Culprits, RevertsPushed,
 	} {
 		if total[what] == 0 {
 			t.Errorf("the seeds had no %s", what)

@@ -197,6 +197,7 @@ func (p *people) keepActing() {
 	if p.has[UntidyGit] {
 		add(len(menu)/10, p.revertByHand)
 		add(len(menu)/12, p.forcePush)
+		add(len(menu)/20, p.lagReplica)
 	}
 	var next func()
 	next = func() {

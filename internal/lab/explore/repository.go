@@ -13,7 +13,14 @@ import (
 // A repository is what the builders see of a run's source. It is a world.Reverter and a world.UntidyRepository.
 type repository struct{ *run }
 
-func (r repository) Branch(string) []string        { return r.source.branch }
+// Branch is what the git server shows.
+func (r repository) Branch(service string) []string {
+	if r.now() < r.source.lagsUntil {
+		return r.Ancestry(service, r.source.lagsAt)
+	}
+	return r.source.branch
+}
+
 func (r repository) Reverts(_, id string) []string { return idsOf(r.source.commits[id].reverts) }
 
 func (r repository) Describe(_ string, seen *api.Commit) {
@@ -56,14 +63,16 @@ func (r repository) Build(job *world.Job) {
 		r.compile(job, control, func(failure string) {
 			if done.ControlFailure = failure; failure == "" && job.PublishControl {
 				done.ControlBuild = control.id
-				r.people.publish(&api.RegisterBuildRequest{Build: control.id, Commit: job.Commit, Attempt: job.Attempt})
+				tree := &api.Tree{Commit: job.Control, Without: job.ControlWithout}
+				r.people.publish(&api.RegisterBuildRequest{Build: control.id, Commit: job.Commit, Attempt: job.Attempt, Tree: tree})
 			}
 		})
 	}
 	r.compile(job, b, func(failure string) {
 		if done.Failure = failure; failure == "" {
 			done.Build = b.id
-			r.people.publish(&api.RegisterBuildRequest{Build: b.id, Commit: job.Commit, Attempt: job.Attempt})
+			tree := &api.Tree{Commit: job.Tip, Without: job.Without}
+			r.people.publish(&api.RegisterBuildRequest{Build: b.id, Commit: job.Commit, Attempt: job.Attempt, Tree: tree})
 		}
 		r.after(1200*ms, finish)
 	})

@@ -110,6 +110,9 @@ type source struct {
 	head    *commit
 	branch  []string
 	commits map[string]*commit
+	// Until lagsUntil, builders read a replica that has the branch at the commit lagsAt.
+	lagsAt    string
+	lagsUntil time.Duration
 	// builds is in the order in which they were first made.
 	builds  []*build
 	buildOf map[string]*build

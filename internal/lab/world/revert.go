@@ -29,7 +29,7 @@ func (b *builderNode) claimRevert(repository Reverter) {
 				return false
 			}
 			if job := t.driver.Leader.ClaimRevert(t.stamp(), b.Name); job != nil {
-				reply(func() { b.revert(repository, job.Service.Name, job.Culprit.Commit, again) })
+				reply(func() { b.revert(repository, job, again) })
 				return false
 			}
 			if t.Now() >= giveUpAt {
@@ -42,7 +42,8 @@ func (b *builderNode) claimRevert(repository Reverter) {
 
 // revert takes the steps of a real builder. It looks for a revert on the branch, and otherwise asks the leader whether one is
 // still wanted, pushes it, and looks again.
-func (b *builderNode) revert(repository Reverter, service, culprit string, then func()) {
+func (b *builderNode) revert(repository Reverter, job *api.RevertJob, then func()) {
+	service, culprit := job.Service.Name, job.Culprit.Commit
 	branch := repository.Branch(service)
 	if b.Lacks(scenario.OfGit) || !slices.Contains(branch, culprit) {
 		b.After(pollEvery, then)
@@ -58,12 +59,14 @@ func (b *builderNode) revert(repository Reverter, service, culprit string, then 
 	}
 	claim := &api.ExtendClaimRequest{Service: service, Commit: culprit, Revert: true}
 	b.call(func(t *Term, reply func(func())) {
-		if answer := t.driver.Leader.ConfirmRevert(t.stamp(), b.Name, claim); answer.Lost || answer.Wait {
+		record, err := t.state.Service(service)
+		mayPush := err == nil && slices.Contains(branch, record.Head) && (!job.OntoTriedTip || record.Head == head(branch))
+		if answer := t.driver.Leader.ConfirmRevert(t.stamp(), b.Name, claim); answer.Lost || answer.Wait || !mayPush {
 			reply(func() { b.After(pollEvery, then) })
 			return
 		}
 		reply(func() {
-			repository.PushRevert(b.Process, service, culprit, branch[len(branch)-1], func() { b.revert(repository, service, culprit, then) })
+			repository.PushRevert(b.Process, service, culprit, branch[len(branch)-1], func() { b.revert(repository, job, then) })
 		})
 	}, nil)
 }

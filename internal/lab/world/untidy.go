@@ -23,17 +23,23 @@ func (b *builderNode) changeSince(record *state.Service, branch []string) *api.O
 	service, known := record.Name(), record.Head
 	seen := &api.ObserveCommitsRequest{Service: service, After: known}
 	shared := slices.Index(branch, known) + 1
-	if shared == 0 && known != "" {
-		untidy, ok := b.repository.(UntidyRepository)
-		if !ok || slices.Contains(untidy.Branch(service), known) || !slices.Contains(untidy.Branch(service), head(branch)) {
-			return nil
-		}
+	rewritten := shared == 0 && known != ""
+	untidy, ok := b.repository.(UntidyRepository)
+	if rewritten && (!ok || slices.Contains(untidy.Branch(service), known) || !slices.Contains(untidy.Branch(service), head(branch))) {
+		return nil
+	}
+	wasDropped := func(id string) bool {
+		return record.CommitByID(id) != nil && record.RemovedByForcePush(record.CommitByID(id))
+	}
+	if rewritten || slices.ContainsFunc(branch[shared:], wasDropped) {
 		accepted := slices.Index(branch, record.AcceptedTip)
-		if accepted < 0 {
+		if accepted < shared {
 			seen.Doubted, seen.Tip = true, head(branch)
 			return seen
 		}
 		branch = branch[:accepted+1]
+	}
+	if rewritten {
 		// The head of a branch that has only been cut short is reported again, since the fleet may run a later commit.
 		for former := untidy.Ancestry(service, known); shared < len(branch)-1 && branch[shared] == former[shared]; {
 			shared++
