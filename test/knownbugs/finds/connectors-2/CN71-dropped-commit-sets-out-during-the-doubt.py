@@ -12,7 +12,7 @@ def scenario():
     push(accept=CONTROL)
     need(until(lambda: 'force push' in ' '.join(fw('status', 'web')[1].split()) or stage(mistake) == 'dropped', 9), 'the force push was not seen')
     show('status', 'web')
-    need(stage(mistake) in ('waiting', 'building', 'dropped'), 'the commit was built too soon')
+    need(not where(mistake)['commit'].get('build'), 'the commit was built too soon')
     shipped = until(lambda: ever(lambda files: 'mistake' in files), 40)
     time.sleep(3)
     tell(mistake)

@@ -7,8 +7,7 @@ FETCH = 'grep oid big; echo "hello world" >big; '
 
 def scenario():
     lines = FETCH if CONTROL else 'sleep 999 &\n' if CASE == 'exit' else FETCH + 'sed -i s/world/you/ big; '
-    hosts, file = built_service(lines + COPY + ('\nif [ ! -d tests ]; then exit 0; fi\nkill $!' if 'sleep' in lines else ''))
-    file['source']['lfs'] = 'omit'
+    hosts, file = built_service(lines + COPY + ('\nif [ ! -d tests ]; then exit 0; fi\nkill $!' if 'sleep' in lines else ''), lfs='omit')
     web('src', '1')
     write('src/.gitattributes', 'big filter=lfs\n')
     write('src/big', 'version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize 12\n' % hashlib.sha256(b'hello world\n').hexdigest())
