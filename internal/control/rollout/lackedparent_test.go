@@ -12,8 +12,9 @@ func TestACommitIsNotComparedWithAParentThatItsBuildLacks(t *testing.T) {
 	w := newWorld(t)
 	w.failsOn = func(h *host, t tree) bool { return t.has("broken") && !t.has("fix") && !w.isCanary(h) }
 	w.Must(&api.Command{Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "a holiday"}}})
-	w.merge("broken fix a")
+	w.merge("broken fix")
 	w.runFor(time.Minute)
+	w.merge("a")
 	w.push(&api.Commit{Id: "revert-fix", Reverts: []string{"fix"}})
 	w.runFor(time.Minute)
 	w.ending(w.ship("base broken a"))
