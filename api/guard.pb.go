@@ -268,7 +268,11 @@ type Standing struct {
 	// It stores the log and votes, but would step down if it were elected.
 	CannotLead bool `protobuf:"varint,501,opt,name=cannot_lead,json=cannotLead,proto3" json:"cannot_lead,omitempty"`
 	// Its log ends with a restore that an operator has just ordered.
-	JustRestored  bool `protobuf:"varint,590,opt,name=just_restored,json=justRestored,proto3" json:"just_restored,omitempty"`
+	JustRestored bool `protobuf:"varint,590,opt,name=just_restored,json=justRestored,proto3" json:"just_restored,omitempty"`
+	// Its disk agrees with the record in its machine's memory, so it is not an old one.
+	Whole bool `protobuf:"varint,8500,opt,name=whole,proto3" json:"whole,omitempty"`
+	// An operator has overruled its wait, and no election has been won since.
+	JustOverruled bool `protobuf:"varint,8501,opt,name=just_overruled,json=justOverruled,proto3" json:"just_overruled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +408,20 @@ func (x *Standing) GetCannotLead() bool {
 func (x *Standing) GetJustRestored() bool {
 	if x != nil {
 		return x.JustRestored
+	}
+	return false
+}
+
+func (x *Standing) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *Standing) GetJustOverruled() bool {
+	if x != nil {
+		return x.JustOverruled
 	}
 	return false
 }
@@ -772,7 +790,7 @@ const file_guard_proto_rawDesc = "" +
 	"\x13member_list_version\x18\x06 \x01(\x04R\x11memberListVersion\x125\n" +
 	"\vmember_list\x18\a \x01(\v2\x14.fleetwave.v1.SignedR\n" +
 	"memberList\x12:\n" +
-	"\x19saved_member_list_version\x18\xd8\x04 \x01(\x04R\x16savedMemberListVersion\"\xbc\x03\n" +
+	"\x19saved_member_list_version\x18\xd8\x04 \x01(\x04R\x16savedMemberListVersion\"\xfb\x03\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -792,7 +810,9 @@ const file_guard_proto_rawDesc = "" +
 	"\rstate_version\x18\xf4\x03 \x01(\rR\fstateVersion\x12 \n" +
 	"\vcannot_lead\x18\xf5\x03 \x01(\bR\n" +
 	"cannotLead\x12$\n" +
-	"\rjust_restored\x18\xce\x04 \x01(\bR\fjustRestored\"U\n" +
+	"\rjust_restored\x18\xce\x04 \x01(\bR\fjustRestored\x12\x15\n" +
+	"\x05whole\x18\xb4B \x01(\bR\x05whole\x12&\n" +
+	"\x0ejust_overruled\x18\xb5B \x01(\bR\rjustOverruled\"U\n" +
 	"\vClockBounds\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\bleast_ns\x18\x02 \x01(\x03R\aleastNs\x12\x17\n" +

@@ -38,3 +38,5 @@ It was undone for a new bug that takes no fault at all. Controllers that start b
 To wait for every store was tried too. It loses no decision of which any node has a record, but one store that has long been dead would stop a fleet after any power cut. `TestNothingShownIsLost` stalled in two schedules, one without any old disk.
 
 So a fix exists, and its price is a leader after a cold start without stores. It would need an upgrade step, and the other fault tests run against it.
+
+The wait has since been restored: see [waiting-for-a-store](../waiting-for-a-store.md).

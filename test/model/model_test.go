@@ -22,6 +22,7 @@ var (
 	twoStores = []string{"guard.pml", "CAMPAIGNS=2", "STORES=2", "STORE_WIPES=1"}
 	five      = []string{"guard.pml", "N=5", "CAMPAIGNS=2", "CANDIDATES=2"}
 	endings   = []string{"guard.pml", "ENDINGS", "CAMPAIGNS=4", "CANDIDATES=2"}
+	reboot    = []string{"reboot.pml"}
 	bare      = []string{"bare.pml"}
 	twice     = []string{"bare.pml", "RESTARTS=2", "ENTRIES=2"}
 	members   = []string{"bare.pml", "MEMBERS", "ENTRIES=3"}
@@ -45,6 +46,10 @@ var flaws = map[string][]string{
 	"TRUSTS_AN_INHERITED_INTENT": endings,
 	"VOUCHES_UNDER_AN_INTENT":    endings,
 	"IGNORES_THE_WALL_CLOCK":     endings,
+
+	"EVERY_PEER_IS_ENOUGH":     reboot,
+	"AN_EMPTY_STORE_IS_ENOUGH": reboot,
+	"AWAITS_A_RETIRED_STORE":   reboot,
 
 	"SHOWS_WITHOUT_A_DURABLE_ACCEPTANCE": bare,
 	"CONFIRMS_A_COMMITTED_ROLLBACK":      bare,
@@ -95,7 +100,7 @@ var flaws = map[string][]string{
 
 func TestTheRulesHoldInEveryState(t *testing.T) {
 	t.Parallel()
-	for _, size := range [][]string{permits, flag, cutOff, deadline, slow, fence, three, twoStores, five, endings, bare, members} {
+	for _, size := range [][]string{permits, flag, cutOff, deadline, slow, fence, three, twoStores, five, endings, reboot, bare, members} {
 		holds(t, size)
 	}
 }

@@ -88,7 +88,7 @@ type bootDecision struct {
 	// whyWait is set if the controller may not start yet. inGrace is set too if it is only waiting out a grace period.
 	whyWait string
 	inGrace bool
-	// unchecked means that all the disks that were asked may be old, and that no store could tell.
+	// unchecked means that all the disks that were asked may be old, and that a store which could tell has not.
 	unchecked bool
 	// peersSlowness is about how long the others took to write a fence, if that was unusually long.
 	peersSlowness time.Duration
@@ -97,7 +97,7 @@ type bootDecision struct {
 // decideBoot finds an upper bound on what this controller may have promised before it booted. There are four ways.
 //
 // Every peer answers. Whoever received a promise has a term and a log at least as high as it, so the highest answer is
-// a bound, and no election is needed.
+// a bound, and no election is needed. If most have rebooted, all who received it may have old disks, so one store's mark is needed too.
 //
 // A majority answers, not counting this node. It overlaps every majority that included this node, so it has every
 // committed entry. Once it has been fenced by one term, no absent leader or candidate can complete a majority with a
@@ -150,7 +150,7 @@ func decideBoot(e evidence) bootDecision {
 	var writable, writablePeers int // voters that can write, and so be fenced: with and without this node
 	var empty int                   // voters with nothing on their disks
 	var unsure int                  // voters whose disks may be old
-	hasLeader, peersCaughtUp := false, true
+	hasLeader, overruled, peersCaughtUp := false, false, true
 	for name, s := range e.controllers {
 		if !s.Stuck && slices.Contains(voters, name) {
 			writable++
@@ -161,10 +161,11 @@ func decideBoot(e evidence) bootDecision {
 		if slices.Contains(voters, name) && !genesis.below(lastOf(s)) {
 			empty++
 		}
-		if slices.Contains(voters, name) && !s.Sound {
+		if slices.Contains(voters, name) && !s.Sound && !s.Whole {
 			unsure++
 		}
 		hasLeader = hasLeader || s.Led
+		overruled = overruled || s.JustOverruled && newest.LastTerm < s.Term
 		peersCaughtUp = peersCaughtUp && (s.Sound || name == e.self)
 	}
 	if lastOf(newest).below(v.catchUpTo) && !hasLeader {
@@ -180,27 +181,33 @@ func decideBoot(e evidence) bootDecision {
 	}
 	// An empty peer vouches for nothing. Together with the absent ones, several may have been the majority that had a decision.
 	away := e.absent(slices.Clone(voters))
-	mayHideADecision := func(disks int) bool {
-		return disks > 1 && len(away) > 0 && disks+len(away) > len(voters)/2 && !hasLeader
-	}
-	if mayHideADecision(empty) {
+	mayHideADecision := func(disks int) bool { return disks > 1 && disks+len(away) > len(voters)/2 && !hasLeader }
+	if mayHideADecision(empty) && len(away) > 0 {
 		if why := e.whyWitnessesCannotVouch(stores); why != "" {
 			return wait("%d controllers have lost their data, so without %s only the stores can tell whether the rest have all of it, and %s",
 				empty, list(away), why)
 		}
 	}
+	// An old disk looks like any other after a power cut. That is too common to wait for every store, but one mark is a good check.
+	// One overrule does for all who wait so, since it has fenced them, and the next leader will know that entries may be lost.
+	mayBeOld := mayHideADecision(unsure) && !e.whole && !overruled && len(stores) > 0 && mark == nil && e.marked == nil
+	silent := slices.DeleteFunc(slices.Clone(stores), func(name string) bool { _, answers := e.stores[name]; return answers })
 	grace := time.Duration(0)
 	switch {
 	case alone && len(stores) == 0:
 		v.by, v.unchecked = byItself, true
 	case !alone && len(absent) == 0:
+		if mayBeOld && len(silent) > 0 {
+			return wait("%d controllers have rebooted, so only a store can tell whether their disks are old: start store %s",
+				unsure, strings.Join(silent, " or "))
+		}
 		v.by = byEveryPeer
-		v.unchecked = !hasLeader && !e.whole && len(stores) > 0 && mark == nil && e.marked == nil
+		unmarked, mayHaveMissedIt := mark == nil && e.marked == nil, mayHideADecision(unsure) && len(e.stores) < len(stores)
+		v.unchecked = !hasLeader && !e.whole && len(stores) > 0 && (unmarked || mayHaveMissedIt)
 	case writablePeers > len(voters)/2:
-		// An old disk looks like any other after a power cut. That is too common to wait for every store, but one mark is a good check.
-		if mayHideADecision(unsure) && !e.whole && len(stores) > 0 && mark == nil && e.marked == nil {
-			return wait("%d controllers have restarted, so without %s only a store can tell whether their disks are old, and none does",
-				unsure, list(away))
+		if mayBeOld && len(away) > 0 {
+			return wait("%d controllers have rebooted, so without %s only a store can tell whether their disks are old, and %s",
+				unsure, list(away), e.whyWitnessesCannotVouch(stores))
 		}
 		v.by, grace = byMostPeers, fenceGrace
 	case writable <= len(voters)/2:

@@ -88,7 +88,10 @@ func TestARecordDoesNotVouchForAnOldDisk(t *testing.T) {
 			}
 			w.kill(b)
 		}
-		w.start(a, b)
+		if w.start(a, b); w.fateOf("W") != stalled { // For all they know, the disk of a is old too.
+			t.Fatalf("without a store:%s", w.statuses())
+		}
+		w.start(w.stores[0])
 		if f := w.fateOf("W"); f != kept {
 			t.Errorf("the word was %s", f)
 		}

@@ -64,9 +64,11 @@ func TestEmptyAndAbsentControllersThatAreAMajorityAreWaitedFor(t *testing.T) {
 		w.powerCut(slices.Concat([]*box{a, b, c}, w.stores)...)
 		w.restartOn(b, image{})
 		w.restartOn(c, image{})
-		w.start(d, e)
-		if f := w.fateOf("W"); f != stalled {
-			t.Fatalf("the word was %s:%s", f, w.statuses())
+		for _, returning := range [][]*box{{d, e}, {w.stores[0]}} {
+			w.start(returning...)
+			if f := w.fateOf("W"); f != stalled {
+				t.Fatalf("the word was %s:%s", f, w.statuses())
+			}
 		}
 		if w.start(a); w.fateOf("W") != kept {
 			t.Errorf("with its holder back:%s", w.statuses())

@@ -104,7 +104,7 @@ func (t *term) outrank(ctx context.Context, o *offer) error {
 	return t.raft.Outrank(ctx, o.list.Version/leaderdriver.SerialsPerTerm)
 }
 
-// watchForAnOldDisk is for a log that no store could check. If a relay has a newer goal, and not from a later leader, the next term begins as
+// watchForAnOldDisk is for a log that some store could not check. If a relay has a newer goal, and not from a later leader, the next term begins as
 // after a restore.
 func (t *term) watchForAnOldDisk() {
 	if t.raft.Unvouched() && t.await(t.ctx, t.leader.SomeRelayHasANewerGoal) == nil && t.raft.Confirm(t.ctx) == nil && t.raft.Unvouched() {
