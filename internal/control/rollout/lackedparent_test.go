@@ -10,7 +10,9 @@ import (
 // The build of a lacks its parent, which a later commit reverts. That the parent succeeds then says nothing against a.
 func TestACommitIsNotComparedWithAParentThatItsBuildLacks(t *testing.T) {
 	w := newWorld(t)
-	w.failsOn = func(h *host, t tree) bool { return t.has("broken") && !t.has("fix") && !w.isCanary(h) }
+	w.failsOn = func(h *host, t tree) bool {
+		return t.has("broken") && !t.has("fix") && !t.has("mend") && !w.isCanary(h)
+	}
 	w.Must(&api.Command{Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "a holiday"}}})
 	w.merge("broken fix")
 	w.runFor(time.Minute)
@@ -18,6 +20,9 @@ func TestACommitIsNotComparedWithAParentThatItsBuildLacks(t *testing.T) {
 	w.push(&api.Commit{Id: "revert-fix", Reverts: []string{"fix"}})
 	w.runFor(time.Minute)
 	w.ending(w.ship("base broken a"))
+	w.merge("mend")
+	w.runFor(time.Minute)
+	w.ending(w.ship("base broken a mend"))
 	w.ending(w.ship("base broken fix"))
 	if because := w.Svc().CommitByID("a").CulpritBecause; because != "" {
 		t.Error("a was named: ", because)
