@@ -221,7 +221,7 @@ func testDataOwner(t *testing.T, fleet devtest.Fleet) {
 			return strings.HasPrefix(string(text), "own\n") && strings.HasSuffix(string(text), word+"\n")
 		})
 	}
-	ship("own", "runtime: process", copyOfBuild(t, "node-exporter"))
-	ship("nobody", "user: nobody", copyOfBuild(t, "node-exporter"))
+	ship("own", "home: read-only", copyOfBuild(t, "node-exporter"))
+	ship("nobody", "home: read-only, user: nobody", copyOfBuild(t, "node-exporter"))
 	ship("container", "runtime: container", "--image", image)
 }

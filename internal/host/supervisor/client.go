@@ -400,6 +400,7 @@ func Stop(ctx context.Context, dir string) error {
 			}
 			if err = sweepLeft(ctx, dir, runDir); err == nil {
 				_ = os.RemoveAll(runDir)
+				removeLeftSecretFiles(dir)
 			}
 			return err
 		} else if err == nil {

@@ -45,7 +45,7 @@ func (s *supervisor) giveHome(p *program, env map[string]string) (err error) {
 			return home, giveFolder(home, t.uid(), t.gid())
 		})
 	default:
-		home, err = s.makeDisposable(p, func(parent string) (string, error) { return makeReadOnlyHome(parent, t.uid(), t.gid()) })
+		home, err = s.makeReadOnlyHome(p)
 		t.ReadOnly, t.Writable = append(t.ReadOnly, home), append(t.Writable, filepath.Join(home, cacheName))
 	}
 	if err != nil {
@@ -95,20 +95,26 @@ func (p *program) prepareDataHome() error {
 	return nil
 }
 
-// makeReadOnlyHome writes nothing that is already so, since the disk may have become read-only. Without a view, its mode protects it.
-func makeReadOnlyHome(parent string, uid uint32, gid int) (string, error) {
-	home := filepath.Join(parent, fmt.Sprint("home-", uid))
-	cache := filepath.Join(home, cacheName)
-	if info, err := os.Lstat(cache); err != nil || ownerOf(info) != uid {
-		_ = os.Chmod(home, 0o755)
-		if err := errors.Join(os.MkdirAll(cache, 0o700), giveFolder(cache, uid, gid)); err != nil {
-			return "", err
+// makeReadOnlyHome writes nothing to the disk that is already so, since that may have become read-only. The home is root's, or else only its
+// mode protects it. Such a folder would keep its owner from emptying the agent's data folder, so it is then in memory, with a link to its cache.
+func (s *supervisor) makeReadOnlyHome(p *program) (string, error) {
+	t := &p.template
+	home, err := s.makeDisposable(p, func(parent string) (string, error) {
+		home := filepath.Join(parent, fmt.Sprint("home-", t.uid()))
+		cache := filepath.Join(home, cacheName)
+		if info, err := os.Lstat(cache); err == nil && ownerOf(info) == t.uid() {
+			return home, nil
 		}
-	}
-	if info, err := os.Stat(home); err != nil || info.Mode().Perm() == 0o555 {
+		return home, errors.Join(os.MkdirAll(cache, 0o700), os.Chmod(home, 0o755), giveFolder(cache, t.uid(), t.gid()))
+	})
+	if err != nil || os.Geteuid() == 0 {
 		return home, err
 	}
-	return home, os.Chmod(home, 0o555)
+	if err := t.makeMemoryDir(s.dir); err != nil {
+		return "", err
+	}
+	closed := filepath.Join(t.SecretsDir, "read-only-home")
+	return closed, errors.Join(os.Mkdir(closed, 0o700), os.Symlink(filepath.Join(home, cacheName), filepath.Join(closed, cacheName)), os.Chmod(closed, 0o555))
 }
 
 func giveFolder(dir string, uid uint32, gid int) error {

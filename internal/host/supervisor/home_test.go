@@ -42,7 +42,6 @@ func newHomeRig(t *testing.T, home api.Run_Home) *rig {
 	if r.home = home; os.Geteuid() == 0 {
 		r.usersDir = t.TempDir()
 	}
-	t.Cleanup(func() { removeTree(filepath.Join(r.dir, "scratch")) })
 	return r
 }
 
