@@ -26,7 +26,7 @@ def scenario():
     code, _ = show('where', commit, '--wait', '45s')
     show('status', 'web')
     print('the last queries:', asked[-3:], 'hosts serve', serving(hosts))
-    return code == 5 and asked[-1] == 'erors'
+    return code == 5 and 'erors' in asked[-1]
 
 
 main(scenario)

@@ -18,7 +18,8 @@ def scenario():
     query = 'avg(avg_over_time(error_ratio{%s}[$window]))' % ('host=~"$hosts"' if CONTROL else 'build="$build"')
     with_mode = lambda mode: service(run=WEB | {'env': {'MODE': mode}}, rollout={'waves': [30, 100], 'bake': '4s', 'compare': [
         {'name': 'errors', 'prometheus': 'http://127.0.0.1:9090', 'query': query, 'max_ratio': 1.5}]})
-    apply(with_mode('sound'))
+    if not try_apply(with_mode('sound')):
+        return False
     ship('1', before='version = os.environ["MODE"]')
     apply(with_mode('bad'))
     need(show('watch', 'web', '--timeout', '60s', lines=3)[0] in (0, 3), 'the rollout did not end')

@@ -19,7 +19,7 @@ def scenario():
     if CASE == 'key' and not CONTROL:
         text = 'echo secret > key && chmod 600 key && test $(stat -c %a key) = 600'
     command = json.dumps(['sh', '-c', f'cd "$TMPDIR" && {text} || exit 1'])
-    apply(web_service(f'rollout: {{waves: [100], bake: 5s, deadline: 90s, compare: [{{name: judge, command: {command}}}]}}'))
+    apply(web_service(f'rollout: {{waves: [100], bake: 5s, deadline: 90s, compare: [{{name: judge, command: {command}, looks_back: 0s}}]}}'))
     write('build/version', '2')
     code = show('ship', 'build', '-s', 'web')[0]
     need(code in (0, 3), 'the rollout did not end')

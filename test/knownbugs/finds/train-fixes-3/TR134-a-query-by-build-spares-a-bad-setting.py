@@ -18,7 +18,8 @@ def scenario():
     with_mode = lambda mode: service(run=WEB | {'env': {'MODE': mode}}, rollout={'waves': [30, 100], 'bake': '4s', 'compare': [
         {'name': name, 'prometheus': 'http://127.0.0.1:9090', 'query': f'avg(avg_over_time({query}[$window]))', 'max_ratio': 1.5}
         for name, query in queries.items()]})
-    apply(with_mode('sound'))
+    if not try_apply(with_mode('sound')):
+        return False
     ship('1', before='version = os.environ["MODE"]')
     apply(with_mode('bad'))
     code, text = show('watch', 'web', '--timeout', '60s', lines=3)
