@@ -71,7 +71,7 @@ func TestKeepLeadsWhereTheLostOrdersWouldHave(t *testing.T) {
 		},
 		"SE13: what was rolled back can be applied again": {
 			func(l *Log) { changed(l, mode("a")) }, func(l *Log) { undoStable(l); nextBuild(l) },
-			func(l *Log) { applyRun(l, true, mode("a")) }, "next/main-1/a",
+			applyAgain, "next/main-1/a",
 		},
 		"SE13: so can a file without a lost secret": {
 			func(l *Log) { changed(l, mode("a")) },
@@ -89,7 +89,7 @@ func TestKeepLeadsWhereTheLostOrdersWouldHave(t *testing.T) {
 			func(l *Log) { l.Must(rollbackBy(&api.RollbackRequest{To: BuildID("v2")})) }, "v2/main-1/",
 		},
 		"SE33: lost settings can be undone and made again": {
-			nothing, func(l *Log) { changed(l, mode("b")) }, func(l *Log) { undoStable(l); applyRun(l, true, mode("b")) }, "v1/main-1/b",
+			nothing, func(l *Log) { changed(l, mode("b")) }, func(l *Log) { undoStable(l); applyAgain(l) }, "v1/main-1/b",
 		},
 		"a held file gives way to a lost one": {
 			func(l *Log) { applyRun(l, false, mode("held")) }, func(l *Log) { changed(l, mode("b")) }, nextBuild, "next/main-1/b",

@@ -85,6 +85,9 @@ func (s *State) bar(svc *Service, release *api.Release, bar *api.Bar) {
 
 // BarredUnderOther returns the builds that were barred under other settings than these, oldest first.
 func (svc *Service) BarredUnderOther(run *api.Run) []string {
+	if svc.IsRejected(run) { // To try those again says nothing for the builds that failed under others.
+		return nil
+	}
 	digest := settingsDigest(run)
 	return svc.barredUnder(func(settings string) bool { return settings != digest })
 }

@@ -65,7 +65,7 @@ func TestWhichSettingsFollowARollback(t *testing.T) {
 		"a later build withdrawn": {func(l *Log) { shipped(l, "v2"); shipped(l, "v3"); l.Must(rollback()) }, "new"},
 		"a revision on top":       {func(l *Log) { shipped(l, "v2"); setEnv(l, "OTHER", "x"); l.Must(rollback()) }, "old"},
 		"a correction on top":     {func(l *Log) { shipped(l, "v2"); setEnv(l, "MODE", "fix"); l.Must(rollback()) }, "fix"},
-		"asked for again":         {func(l *Log) { shipped(l, "v2"); l.Must(rollback()); setEnv(l, "MODE", "new") }, "new"},
+		"asked for again":         {func(l *Log) { shipped(l, "v2"); l.Must(rollback()); applyAgain(l) }, "new"},
 	} {
 		l := New(t, 3, nil)
 		setEnv(l, "MODE", "old")

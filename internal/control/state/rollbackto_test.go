@@ -81,7 +81,7 @@ func TestARollbackCanGoBeyondTheGoodReleasesIfItSaysWhere(t *testing.T) {
 		if mode := l.Svc().Stable().Run.Env["MODE"]; mode != "sound" {
 			t.Errorf("the next build has brought back the setting %s", mode)
 		}
-		l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: later}})
+		l.Must(&api.Command{Retry: true, Kind: &api.Command_ApplyService{ApplyService: later}})
 		if shipped(l, "next"); l.Svc().Stable().Run.Env["MODE"] != "later" {
 			t.Error("the later settings cannot be applied again")
 		}

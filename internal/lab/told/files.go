@@ -125,11 +125,15 @@ func (m *Model) noteFile(e event, request *api.ApplyServiceRequest) {
 			f.edits = append(f.edits, edit{former, []string{e.By}})
 		}
 	}
-	f.newest, f.appliedAt, f.held, f.objectedTo = file, m.now, !request.RollOut, false
+	// The same file is no request for another try, unless it says so or is held for the next build.
+	same := f.newest != nil && len(file.changedFrom(f.newest)) == 0 && !request.Retry
+	f.newest, f.appliedAt, f.held, f.objectedTo = file, m.now, !request.RollOut, f.objectedTo && same
 	if request.RollOut {
 		f.due = file
 	}
-	maps.DeleteFunc(f.removed, func(s setting, _ string) bool { return file.has(s) })
+	if !same || !request.RollOut {
+		maps.DeleteFunc(f.removed, func(s setting, _ string) bool { return file.has(s) })
+	}
 }
 
 // checkSettingsOf requires that a rollout changes only what somebody still wants changed.

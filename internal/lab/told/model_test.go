@@ -84,7 +84,7 @@ func TestTheModelSeesEachKindOfWrong(t *testing.T) {
 	}
 	for want, tell := range map[string]func(*story){
 		"": func(s *story) {
-			s.applies("second", "two", true).ships("ab").rollsBack("r3").thaws().applies("second", "two", true).ships("ab").sets("v2").ships("ab").ships("abc").rests(says("c", "live", 1))
+			s.applies("second", "two", true).ships("ab").rollsBack("r3").thaws().applies("second", "three", true).ships("ab").sets("v2").ships("ab").ships("abc").rests(says("c", "live", 1))
 		},
 		"secret-falls":     func(s *story) { s.sets("v2").ships("ab").rollsBack("r3") },
 		"secret-with-code": func(s *story) { s.sets("v2").ships("abc") },
@@ -99,7 +99,7 @@ func TestTheModelSeesEachKindOfWrong(t *testing.T) {
 			s.rollsBack("r2")
 		},
 		"secret-waits-for-nothing": func(s *story) { s.sets("v2").rests() },
-		"removed-setting-returns":  func(s *story) { s.applies("first", "two", true).ships("ab").rollsBack("r3").thaws().ships("abc") },
+		"removed-setting-returns":  func(s *story) { s.applies("first", "two", true).ships("ab").rollsBack("r3").thaws().applies("first", "two", true).ships("abc") },
 		"held-setting-ships":       func(s *story) { s.applies("first", "two", false).ships("ab") },
 		"setting-lost":             func(s *story) { s.applies("first", "two", true).rests() },
 		"stale-file":               func(s *story) { s.applies("first", "two", true).applies("second", "one", true) },

@@ -95,7 +95,7 @@ func (a *app) applyCommand() *cobra.Command {
 	holdFlag(c, &hold)
 	c.Flags().BoolVar(&takeBack, "take-back", false, "apply a file that undoes another operator's recent change")
 	c.Flags().Int32Var(&ifVersion, "if-version", -1, "apply only if the service is still at the `version` that plan showed")
-	c.Flags().BoolVar(&retry, "retry", false, "lift every bar that was set under other settings than the file's")
+	c.Flags().BoolVar(&retry, "retry", false, "send the file's settings out again if they were rejected, or else lift every bar that was set under other settings")
 	c.Flags().BoolVar(&abandonData, "abandon-data", false, "apply a file under which the home is data no longer, or that drops the folder of a release which was rolled back; no file is deleted")
 	c.Flags().BoolVar(&allowStop, "allow-stop", false, "apply a hosts section that stops the service on most of its hosts")
 	return c
@@ -153,7 +153,9 @@ func (a *app) printApplied(ctx context.Context, path string, done application, a
 			a.printf("The run section has changed.")
 		}
 		a.printOutlook(service.Name, applied.PendingSettings)
-		if applied.SettingsWithdrawnWith != "" {
+		if rejectedWith := applied.SettingsWithdrawnWith; rejectedWith != "" && rejectedWith == applied.PendingSettings.GetWithdrawnWith() {
+			a.printf("To try them again, run `fleetwave apply %s --retry`.", path)
+		} else if rejectedWith != "" {
 			a.printf("The settings that were applied last were withdrawn with rollout %s: "+
 				"make sure that this file does not bring their fault back.", applied.SettingsWithdrawnWith)
 		}
@@ -168,7 +170,7 @@ func (a *app) printApplied(ctx context.Context, path string, done application, a
 		a.printBuilds(builds)
 		a.printf("If the settings were at fault, run `fleetwave apply %s --retry` to lift all of these bars, "+
 			"or `fleetwave unbar` to lift one.", path)
-	case retry:
+	case retry && applied.SettingsWithdrawnWith == "":
 		a.printf("No build is barred under other settings than these, so no bar was lifted.")
 	}
 }

@@ -193,7 +193,7 @@ func (a *app) printEnding(r *api.Rollout, view *progress) error {
 func describeEnding(r *api.Rollout) string {
 	took, withheld := between(r.Accepted, r.Ending.Ended), ""
 	if r.SettingsWithheld {
-		withheld = "\nIt left out settings that had been rejected. They stay out until they are applied again."
+		withheld = "\nIt left out settings that had been rejected. They stay out until they are applied again with --retry."
 	}
 	if r.Ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
 		to := ", to " + describeReturn(r.Previous, r.Release)

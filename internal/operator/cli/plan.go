@@ -58,6 +58,8 @@ type plan struct {
 	Stages []stagePlan `json:"stages,omitempty"`
 	// Settings lists how the run section differs from what hosts run.
 	Settings []settingChange `json:"settings"`
+	// RejectedWith is the rollout with which these very settings have been rejected. They then stay out.
+	RejectedWith string `json:"rejected_with,omitempty"`
 	// RejectedSecrets keep the version that hosts have.
 	RejectedSecrets []string `json:"rejected_secrets,omitempty"`
 	Frozen          bool     `json:"frozen,omitempty"`
@@ -168,9 +170,8 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 	}
 	if now := current.GetService(); now != nil {
 		p.Changes = servicefile.ChangedSections(now, next)
-		// Applying withdrawn settings again brings them back, so it is a change even if the file is the same.
-		if current.PendingSettings.GetWithdrawnWith() != "" && (len(p.Settings) > 0 || p.RejectedSecrets == nil) && !slices.Contains(p.Changes, "run") {
-			p.Changes = append(p.Changes, "run")
+		if len(p.Settings) > 0 && !slices.Contains(p.Changes, "run") {
+			p.RejectedWith = current.PendingSettings.GetWithdrawnWith()
 		}
 		slices.Sort(p.Changes)
 	}
@@ -244,7 +245,9 @@ func (a *app) printPlan(p *plan) {
 	if len(p.Changes) > 0 {
 		t.addf("Version", "%d: `apply --if-version %[1]d` is refused if somebody changes the service first", p.Version)
 	}
-	if len(p.Settings) > 0 && p.Frozen {
+	if p.RejectedWith != "" {
+		t.addf("Settings", "were rejected with rollout %s, and stay out unless the file is applied with --retry", p.RejectedWith)
+	} else if len(p.Settings) > 0 && p.Frozen {
 		t.add("Settings", "differ from what hosts run, and will roll out once the service is thawed")
 	} else if len(p.Settings) > 0 {
 		t.add("Settings", "differ from what hosts run, so applying the file starts a rollout")

@@ -129,13 +129,13 @@ func describePending(p *api.PendingSettings) string {
 		outlook = "will roll out by themselves"
 	}
 	if p.WithdrawnWith != "" {
-		outlook = "were withdrawn with rollout " + p.WithdrawnWith + " and stay out until they are applied again"
+		outlook = "were withdrawn with rollout " + p.WithdrawnWith + " and stay out until they are applied again with --retry"
 	}
 	if len(p.Rejected) > 0 && p.WithdrawnWith == "" {
-		outlook += fmt.Sprintf(", and rejected ones (%s), which stay out until they are applied again", strings.Join(p.Rejected, ", "))
+		outlook += fmt.Sprintf(", and rejected ones (%s), which stay out until they are applied again with --retry", strings.Join(p.Rejected, ", "))
 	}
 	if len(p.RejectedSecrets) > 0 {
-		outlook += fmt.Sprintf("; a secret (%s) must be set again for that", strings.Join(p.RejectedSecrets, ", "))
+		outlook += fmt.Sprintf("; a secret (%s) must be set again for that, to another value or with --retry", strings.Join(p.RejectedSecrets, ", "))
 	}
 	if len(p.WithheldSecrets) > 0 {
 		outlook += fmt.Sprintf("; a secret (%s) goes out only after the newest file, which gives it to fewer hosts", strings.Join(p.WithheldSecrets, ", "))

@@ -280,7 +280,7 @@ func rejectedSettings(s *api.ServiceStatus) []Problem {
 	return []Problem{{
 		Kind: Stuck, Title: fmt.Sprintf("New settings of %s (%s) were rejected", s.Service, strings.Join(pending.Rejected, ", ")),
 		Detail: sentences(when(pending.WithdrawnWith != "", "They were withdrawn with rollout "+pending.WithdrawnWith),
-			"Hosts keep the earlier ones, and these stay out until they are applied again"),
+			"Hosts keep the earlier ones, and these stay out until they are applied again with --retry"),
 		Next: "correct them, with `fleetwave apply` or `fleetwave secret set`",
 	}}
 }
