@@ -66,7 +66,7 @@ func applyRun(t *testing.T, fleet devtest.Fleet, name, run string) {
 	if !strings.Contains(run, "\nrollout:") {
 		run += "\nrollout: {waves: [100], bake: 0s}"
 	}
-	if err := os.WriteFile(file, fmt.Appendf(nil, "name: %s\nrun: %s\n", name, run), 0o644); err != nil {
+	if err := os.WriteFile(file, fmt.Appendf(nil, "name: %s\nhosts: {}\nrun: %s\n", name, run), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	fleet.Do(t, "apply", file)

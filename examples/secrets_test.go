@@ -56,6 +56,7 @@ func startSecrets(t *testing.T) *secretsRig {
 	if err != nil {
 		t.Fatal(err)
 	}
+	example = bytes.Replace(example, []byte("hosts: {}\n"), nil, 1)
 	build, file := t.TempDir(), filepath.Join(t.TempDir(), "service.yaml")
 	writeFile(t, file, fmt.Sprintf("%s\nhosts: {region: [%s, %s]}\nnotify: %s\n", example, hosts[0].Region, hosts[1].Region, receiver.URL))
 	devtest.Run(t, "go", "build", "-o", build, "./secrets")
@@ -222,6 +223,7 @@ func TestSecretsChangeAndRollBackUnderLoadAndAppearNowhere(t *testing.T) {
 // The program of each runtime prints both of its secrets, serves them, and checks them in its health command.
 const revealingService = `
 name: %[1]s
+hosts: {}
 rollout: {waves: [100], bake: 0s}
 run:
   runtime: %[1]s

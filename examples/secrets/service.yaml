@@ -6,6 +6,9 @@
 # Setting one again rolls the new value out, in waves.
 name: secrets
 
+# The hosts that run it, and so can read its secrets. This means all. To choose some, write for example {tier: web}.
+hosts: {}
+
 run:
   command: ./secrets
   listen: ":8795"

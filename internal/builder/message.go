@@ -111,7 +111,7 @@ func (m *mirror) revertMessage(ctx context.Context, job *api.RevertJob, undone [
 	}
 
 	culprit := job.Culprit.Commit
-	fmt.Fprintf(&text, "\nFleetwave found that %s is bad for the service %s. The evidence:\n\n  %s\n\nThe failure was proved by %s.\n",
+	fmt.Fprintf(&text, "\nFleetwave found that %s is bad for the service %s. The evidence:\n\n  %s\n\nThe failure was proved by %s. `fleetwave where %[1]s` shows it.\n",
 		fleet.Short(culprit), job.Service.Name, fleet.Line(job.Because, maxEvidenceBytes), strings.Join(job.ProvedBy, ", "))
 	if len(undone) > 1 {
 		text.WriteString("The other commits are not at fault, but it cannot be reverted without them.\n")

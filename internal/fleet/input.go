@@ -21,6 +21,15 @@ var StopSignals = []string{"SIGTERM", "SIGINT", "SIGQUIT", "SIGHUP", "SIGUSR1", 
 
 var severalAddresses = regexp.MustCompile(`\s|[,;]https?://`)
 
+// CheckHostsStated refuses a service that would give its secrets to every host only because nobody has said which. Its defaults must not be
+// filled in yet. Like CheckInput, it does not apply to services that are stored already.
+func CheckHostsStated(s *api.Service) error {
+	if refs := SecretRefs(s.GetRun()); s.Hosts == nil && len(refs) > 0 {
+		return fmt.Errorf("hosts is missing, so every host could read secret %s: give the labels of the hosts that may, or write `hosts: {}` for all", refs[0].GetName())
+	}
+	return nil
+}
+
 // CheckInput returns everything in a service that would be dropped or misread. Its defaults must be filled in. A file and a call of
 // the API both pass this as they arrive. Unlike CheckService it is no rule of the state: it asks this machine for time zones, and
 // services that are stored already need not pass it.

@@ -19,7 +19,8 @@ import (
 
 func TestEachStageHasItsStatus(t *testing.T) {
 	stages := []*api.CommitInStage{{Name: "staging", State: "live"}, {Name: "europe", State: "at_gate"}}
-	culprit := &api.Commit{RevertedBy: "0123456789abcdef", CulpritBecause: "it crashed"}
+	culprit := &api.Commit{RevertedBy: "0123456789abcdef", CulpritBecause: "it crashed, after writing hunter2", Trial: &api.Trial{Losses: 2, OnHosts: true}}
+	longName := []*api.CommitInStage{{Name: strings.Repeat("é", 200), State: "at_gate"}}
 	for _, c := range []struct {
 		where       *api.GetCommitResponse
 		state       state
@@ -31,9 +32,10 @@ func TestEachStageHasItsStatus(t *testing.T) {
 		{&api.GetCommitResponse{Stage: "rolling_out", Explanation: "2 of 3 waves"}, running, "Rolling out"},
 		{&api.GetCommitResponse{Stage: "at_gate", Stages: stages}, running, "At the gate of stage europe"},
 		{&api.GetCommitResponse{Stage: "live"}, succeeded, "Live"},
-		{&api.GetCommitResponse{Stage: "failed", Explanation: "it broke\nthe build's output"}, failed, "Failed: it broke"},
-		{&api.GetCommitResponse{Stage: "reverted", Commit: culprit}, failed, "Reverted by 0123456789ab: it crashed"},
-		{&api.GetCommitResponse{Stage: "held", Explanation: strings.Repeat("é", 200)}, running, "Held: " + strings.Repeat("é", 65) + "..."},
+		{&api.GetCommitResponse{Stage: "failed", Reason: api.CommitState_REASON_BUILD_REJECTED, Explanation: "it wrote hunter2"}, failed, "Failed: its build was rejected"},
+		{&api.GetCommitResponse{Stage: "held", Commit: &api.Commit{Id: "abc"}, Explanation: "it wrote hunter2"}, running, "Held: see `fleetwave where abc`"},
+		{&api.GetCommitResponse{Stage: "reverted", Commit: culprit}, failed, "Reverted by 0123456789ab: it failed 2 of 2 rounds that the branch without it passed"},
+		{&api.GetCommitResponse{Stage: "at_gate", Stages: longName}, running, "At the gate of stage " + strings.Repeat("é", 58) + "..."},
 	} {
 		if c.where.Commit == nil {
 			c.where.Commit = &api.Commit{}

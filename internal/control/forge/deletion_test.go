@@ -1,6 +1,7 @@
 package forge
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -57,7 +58,7 @@ func TestAStatusGetsANewDescriptionInTheSameColour(t *testing.T) {
 		s.move(id, "held")
 		time.Sleep(time.Minute)
 		s.stop()
-		if w.expect(id, "yellow"); w.Statuses[id].Description != "Held: " {
+		if w.expect(id, "yellow"); !strings.HasPrefix(w.Statuses[id].Description, "Held: ") {
 			t.Errorf("the status is %+v", w.Statuses[id])
 		}
 	})

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"strings"
-	"unicode"
 
 	"github.com/google/go-github/v93/github"
 
@@ -37,19 +36,9 @@ var gitHubStates = map[state]string{queued: "pending", running: "pending", succe
 
 func (g gitHub) setStatus(ctx context.Context, commit string, s status) error {
 	_, _, err := g.api.Repositories.CreateStatus(ctx, g.owner, g.repo, commit, github.RepoStatus{
-		State: new(gitHubStates[s.state]), Context: &s.name, Description: new(withoutEmoji(s.description)), TargetURL: unlessEmpty(s.link),
+		State: new(gitHubStates[s.state]), Context: &s.name, Description: new(s.description), TargetURL: unlessEmpty(s.link),
 	})
 	return err
-}
-
-// withoutEmoji replaces the characters above U+FFFF. GitHub refuses a status whose description has any.
-func withoutEmoji(text string) string {
-	return strings.Map(func(r rune) rune {
-		if r > 0xFFFF {
-			return unicode.ReplacementChar
-		}
-		return r
-	}, text)
 }
 
 func unlessEmpty(text string) *string {

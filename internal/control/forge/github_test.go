@@ -50,7 +50,7 @@ func TestARevertIsMergedOnceItsChecksPassThoughTheRepositoryForbidsAutoMerge(t *
 	})
 }
 
-func TestGitHubTakesAStatusThatQuotesAnEmoji(t *testing.T) {
+func TestAStatusQuotesNoProgram(t *testing.T) {
 	inWorld(t, "github", func(t *testing.T, w *world) {
 		s := w.newService("app")
 		id := s.merge("reverted")
@@ -58,7 +58,7 @@ func TestGitHubTakesAStatusThatQuotesAnEmoji(t *testing.T) {
 		s.elect()
 		time.Sleep(time.Minute)
 		s.stop()
-		if w.expect(id, "red"); !strings.HasSuffix(w.Statuses[id].Description, "the test \uFFFD of größe failed") {
+		if w.expect(id, "red"); !strings.HasSuffix(w.Statuses[id].Description, ": it is the likely culprit") {
 			t.Errorf("the status is %+v", w.Statuses[id])
 		}
 	})

@@ -1,6 +1,7 @@
 package forge
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"net/url"
@@ -63,10 +64,45 @@ func dashboardLink(dashboard, service, commit string) string {
 	return strings.TrimRight(dashboard, "/") + "/?" + url.Values{"service": {service}, "commit": {commit}}.Encode()
 }
 
+// reasonInWords has what a status may say of a commit that is held, has failed, has been dropped or cannot be traced.
+var reasonInWords = map[api.CommitState_Reason]string{
+	api.CommitState_REASON_DROPPED:                   "it is no longer on the branch",
+	api.CommitState_REASON_DROPPED_AFTER_SHIPPING:    "it has shipped, and is no longer on the branch",
+	api.CommitState_REASON_RELEASE_COMMIT_LOST:       "a restore has lost which commit hosts run",
+	api.CommitState_REASON_RELEASE_MADE_BY_HAND:      "hosts run a build that was shipped by hand",
+	api.CommitState_REASON_HELD:                      "later commits ship without it, if they can",
+	api.CommitState_REASON_AWAITS_REVERT:             "it waits for the revert of another commit",
+	api.CommitState_REASON_AWAITS_FIRST_ROUND:        "it waits for the trial of an earlier commit",
+	api.CommitState_REASON_MAY_HAVE_CAUSED_FAILURE:   "a failure may be its own",
+	api.CommitState_REASON_BELOW_FLOOR:               "it ships with a later commit",
+	api.CommitState_REASON_ON_REVERTED_COMMIT:        "it is on top of a commit that has been reverted",
+	api.CommitState_REASON_BRANCH_REWRITTEN:          "the branch has been rewritten",
+	api.CommitState_REASON_FAILED_IN_INCIDENT:        "so has what passed before, and it is tried again after the incident",
+	api.CommitState_REASON_ON_TRIAL:                  "the branch without it did not, and it is on trial",
+	api.CommitState_REASON_FAILED_ON_TOP_OF_FAULT:    "an earlier commit has failed too",
+	api.CommitState_REASON_FAILED_BEHIND_SUSPECT:     "an earlier commit has failed too",
+	api.CommitState_REASON_FAILED_BUT_MAY_BE_SOUND:   "an earlier commit may be at fault",
+	api.CommitState_REASON_FAILED_TO_BUILD_ONCE:      "it did not build, and will be tried again",
+	api.CommitState_REASON_FAILED_UNDER_NEW_SETTINGS: "new settings may be at fault",
+	api.CommitState_REASON_BUILD_REJECTED:            "its build was rejected",
+}
+
+// inOwnWords never uses the answer's explanation. That quotes what programs and builds have printed, which may contain a secret and is
+// not for everybody who can read the repository.
+func inOwnWords(where *api.GetCommitResponse) string {
+	switch c := where.Commit; {
+	case c.CulpritBecause != "" || where.Reason == api.CommitState_REASON_LOST_ROUND:
+		return fleet.Accusation(c)
+	case c.RevertedWith != "" && c.RevertedWith != c.Id:
+		return "it conflicts with reverting the culprit " + fleet.Short(c.RevertedWith) + ", so land it again"
+	case c.RevertedBy != "":
+		return "commit " + fleet.Short(c.RevertedBy) + " reverts it"
+	}
+	return cmp.Or(reasonInWords[where.Reason], "see `fleetwave where "+fleet.Short(where.Commit.Id)+"`")
+}
+
 func describe(where *api.GetCommitResponse) (state, string) {
-	// The later lines are a build's output, which is not for everybody who can read the repository.
-	explanation, _, _ := strings.Cut(where.Explanation, "\n")
-	c := where.Commit
+	c, explanation := where.Commit, inOwnWords(where)
 	switch where.Stage {
 	case fleet.CommitIgnored:
 		return noStatus, ""
@@ -95,8 +131,8 @@ func describe(where *api.GetCommitResponse) (state, string) {
 	case fleet.CommitLive:
 		return succeeded, "Live"
 	case fleet.CommitReverted:
-		if because, _, _ := strings.Cut(c.CulpritBecause, "\n"); because != "" {
-			return failed, fmt.Sprintf("Reverted by %s: %s", fleet.Short(c.RevertedBy), because)
+		if c.CulpritBecause != "" {
+			return failed, fmt.Sprintf("Reverted by %s: %s", fleet.Short(c.RevertedBy), explanation)
 		}
 		return failed, "Reverted: " + explanation
 	case fleet.CommitFailed:

@@ -134,6 +134,7 @@ func (d *realDay) begin(ctx context.Context) error {
 			Command: run, Listen: fmt.Sprint(":", d.port), Front: api.Run_FRONT_TCP, DrainMs: 2000, DrainStated: true,
 			Health: &api.Health{HttpPath: "/", StartTimeoutMs: 30_000},
 		},
+		Hosts:  &api.Selector{},
 		Policy: &api.Policy{WavesPercent: []float64{50, 100}, BakeMs: 1000, DeadlineMs: 90_000, RollbackDeadlineMs: 40_000},
 	}
 	if os.Geteuid() == 0 {

@@ -20,7 +20,7 @@ func serviceFields(s *api.Service) fields {
 		"source": section(&s.Source, sourceFields),
 		// How a host runs a build. A change here rolls out by itself.
 		"run": section(&s.Run, func(r *api.Run) fields { return runFields(r, s) }),
-		// Labels, each with a value or a list. A host must match all. `name`, `region` and `rack` count too. Default: all hosts.
+		// Labels, each with a value or a list. A host must match all. `name`, `region` and `rack` count too. Default: all hosts. A service with secrets must state it, as `{}` for all.
 		"hosts": func(v value) { s.Hosts = selector(v) },
 		// Up to 8 URLs that get signed webhooks.
 		"notify": func(v value) { s.Notify = v.texts() },

@@ -84,13 +84,14 @@ func readService(v value) *api.Service {
 	if v.fields(serviceFields(s)); len(v.problems) > 0 {
 		return s
 	}
+	unstated := fleet.CheckHostsStated(s)
 	fleet.FillWaves(s.Policy, v.lines["rollout.bake"] > 0)
 	fleet.FillDefaults(s)
 	if v.lines["name"] == 0 {
 		v.note(v.line, "name is missing: give the service one")
 	} else if s.Name == fleet.AgentService {
 		v.note(v.lines["name"], "name %s is reserved for `fleetwave upgrade`: choose another", s.Name)
-	} else if err := errors.Join(fleet.CheckService(s), fleet.CheckInput(s)); err != nil {
+	} else if err := errors.Join(fleet.CheckService(s), fleet.CheckInput(s), unstated); err != nil {
 		for message := range strings.SplitSeq(err.Error(), "\n") {
 			v.note(v.lineOfSubject(message), "%s", message)
 		}

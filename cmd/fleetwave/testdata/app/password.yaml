@@ -1,2 +1,3 @@
+hosts: {}
 run:
   env: {PASSWORD: {secret: password}}
