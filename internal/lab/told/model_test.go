@@ -99,10 +99,12 @@ func TestTheModelSeesEachKindOfWrong(t *testing.T) {
 			s.rollsBack("r2")
 		},
 		"secret-waits-for-nothing": func(s *story) { s.sets("v2").rests() },
-		"removed-setting-returns":  func(s *story) { s.applies("first", "two", true).ships("ab").rollsBack("r3").thaws().applies("first", "two", true).ships("abc") },
-		"held-setting-ships":       func(s *story) { s.applies("first", "two", false).ships("ab") },
-		"setting-lost":             func(s *story) { s.applies("first", "two", true).rests() },
-		"stale-file":               func(s *story) { s.applies("first", "two", true).applies("second", "one", true) },
+		"removed-setting-returns": func(s *story) {
+			s.applies("first", "two", true).ships("ab").rollsBack("r3").thaws().applies("first", "two", true).ships("abc")
+		},
+		"held-setting-ships": func(s *story) { s.applies("first", "two", false).ships("ab") },
+		"setting-lost":       func(s *story) { s.applies("first", "two", true).rests() },
+		"stale-file":         func(s *story) { s.applies("first", "two", true).applies("second", "one", true) },
 		"data-moves": func(s *story) {
 			s.run.Data = "db"
 			s.applies("first", "one", true).ships("abc")
