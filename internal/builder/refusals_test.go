@@ -49,8 +49,11 @@ func TestALoginWorksSoonAfterARefusal(t *testing.T) {
 		if !works("https://bot:new@git.example.com/web.git") {
 			t.Error("a new token has to wait")
 		}
-		if time.Sleep(maxRefusalPause); !works(expired) || !works(expired) {
-			t.Error("a login that is valid again is not tried")
+		time.Sleep(maxRefusalPause)
+		for range 2 {
+			if !works(expired) {
+				t.Error("a login that is valid again is not tried")
+			}
 		}
 		for range 600 {
 			r.try(remoteOf("https://bot:new@git.example.com/forbidden.git"), func() error { return errRefused })
