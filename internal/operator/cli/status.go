@@ -124,7 +124,9 @@ func serviceState(s *api.ServiceStatus, problems []diagnosis.Problem, nowMs int6
 func describePending(p *api.PendingSettings) string {
 	outlook := "go out with the next rollout"
 	if p.RollOut && p.Frozen {
-		outlook = "wait until the service is thawed"
+		if outlook = "wait until the service is thawed"; len(p.DueSecrets) > 0 {
+			outlook = fmt.Sprintf("will roll out by themselves if they are secrets (%s), and otherwise %s", strings.Join(p.DueSecrets, ", "), outlook)
+		}
 	} else if p.RollOut {
 		outlook = "will roll out by themselves"
 	}

@@ -65,7 +65,11 @@ const trafficTones = {good: 'good', bad: 'bad', undecided: 'idle'};
 
 const note = (tone, title, why) => h('div.note.' + tone, h('span', h('b', title), why && h('span.why', sentence(why))));
 
-const whenSettingsGo = ({rollOut, frozen}) => !rollOut ? 'with the next build' : frozen ? 'once the service is thawed' : 'by itself';
+function whenSettingsGo({rollOut, frozen, dueSecrets}) {
+  if (!rollOut) return 'with the next build';
+  if (!frozen) return 'by itself';
+  return dueSecrets.length > 0 ? 'by itself as far as secrets go. Anything else waits for the thaw' : 'once the service is thawed';
+}
 
 function liveNotes(status, problems, now) {
   const left = status.waitingUntilFleetMs - now.fleetMs, {service, waitingFor, pendingSettings: settings} = status;
