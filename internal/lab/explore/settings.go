@@ -148,13 +148,14 @@ func newMarks(r *api.Rollout) (marks []string) {
 
 // noteUndone follows a rollout that is shown to have been rolled back or withdrawn. A verdict on a bad build in a later stage says
 // nothing about the changes that came with it, which had passed the first.
-// A file that has been applied since is undone too if it still has the rollout's change of run.replace.
+// A file that has been applied since is undone too if it still has the rollout's change of run.replace or run.home.
 func (c *checker) noteUndone(r *api.Rollout, newest *api.Run) {
 	verdict, marks := r.Ending.Cause == api.Cause_CAUSE_VERDICT, newMarks(r)
 	if verdict && r.StageIndex > 0 && !c.w.source.buildOf[r.Release.Build].sound() {
 		return
 	}
-	if replace := r.Release.Run.Replace; replace != r.Previous.GetRun().GetReplace() && replace == newest.Replace {
+	run, before := r.Release.Run, r.Previous.GetRun()
+	if run.Replace != before.GetReplace() && run.Replace == newest.Replace || run.Home != before.GetHome() && run.Home == newest.Home {
 		file := c.changes[marksOf(newest)[0]]
 		c.changes[marksOf(newest)[0]] = change{held: file.held, dueFirst: file.dueFirst, undone: true}
 	}
