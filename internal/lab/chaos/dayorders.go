@@ -161,6 +161,8 @@ func (d *realDay) call(ctx context.Context, o told.Order) (_ *api.Rollout, err e
 		_, err = c.DeleteSecret(ctx, r)
 	case told.Hold:
 		_, err = c.HoldCommit(ctx, r.CommitOrder)
+	case told.Accept:
+		_, err = c.AcceptTip(ctx, r.CommitOrder)
 	case told.Free:
 		_, err = c.FreeCommit(ctx, r.CommitOrder)
 	case *api.RebuildRequest:

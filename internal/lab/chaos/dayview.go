@@ -28,7 +28,7 @@ import (
 // needExactSequence has the rules that are not judged on the view after an order. That view may show a step that the fleet took by itself
 // a moment before the order, or a moment after it.
 var needExactSequence = []string{
-	"refusal-or-repeat-acts", "freeze-ignored", "held-commit-ships", "held-setting-ships", "replaced-setting-ships",
+	"refusal-or-repeat-acts", "wrong-tip", "freeze-ignored", "held-commit-ships", "held-setting-ships", "replaced-setting-ships",
 	"removed-setting-returns", "code-ends-secret",
 }
 

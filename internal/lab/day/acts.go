@@ -65,6 +65,7 @@ const (
 	Hold              Act = "fleetwave hold"
 	Free              Act = "fleetwave free"
 	Rebuild           Act = "fleetwave rebuild"
+	Accept            Act = "fleetwave accept"
 	Freeze            Act = "fleetwave freeze"
 	Thaw              Act = "fleetwave thaw"
 	ThawAnyway        Act = "fleetwave thaw --all --ship-again --replace-hotfix"
@@ -84,5 +85,5 @@ var acts = []struct {
 	{Ship, 3}, {ShipBad, 1}, {ShipKilled, 1}, {ShipBuild, 3}, {ShipCommit, 1},
 	{Rollback, 3}, {RollbackNamed, 3}, {RollbackTo, 2}, {RollbackStage, 1}, {RollbackStopFirst, 1}, {RollbackSecret, 2},
 	{Approve, 5}, {ApproveBuild, 2}, {ApproveRollout, 2}, {Pause, 1}, {Resume, 1}, {Promote, 1}, {Abort, 2},
-	{Hold, 4}, {Free, 2}, {Rebuild, 1}, {Freeze, 1}, {Thaw, 3}, {ThawAnyway, 4}, {Unbar, 1}, {Keep, 1},
+	{Hold, 4}, {Free, 2}, {Rebuild, 1}, {Accept, 0}, {Freeze, 1}, {Thaw, 3}, {ThawAnyway, 4}, {Unbar, 1}, {Keep, 1},
 }

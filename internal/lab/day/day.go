@@ -85,6 +85,9 @@ func Draw(seed uint64) Day {
 			step.Pause, step.Choice = 1500*time.Millisecond, 0
 		}
 		d.Steps = append(d.Steps, step)
+		if step.Act == ForcePush { // Whoever plays the day accepts the tip anyway, if this order names another.
+			d.Steps = append(d.Steps, Step{Pause: 1500 * time.Millisecond, Operator: step.Operator, Act: Accept, Choice: step.Choice / 2})
+		}
 		if step.Act == Restore && !oneIn(4) {
 			d.Steps = append(d.Steps, Step{Pause: 15 * time.Second, Operator: step.Operator, Act: Keep})
 		}

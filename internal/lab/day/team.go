@@ -126,6 +126,8 @@ func clone(request told.Request) told.Request {
 		return told.Thaw{ServiceOrder: proto.CloneOf(r.ServiceOrder)}
 	case told.Hold:
 		return told.Hold{CommitOrder: proto.CloneOf(r.CommitOrder)}
+	case told.Accept:
+		return told.Accept{CommitOrder: proto.CloneOf(r.CommitOrder)}
 	case told.Free:
 		return told.Free{CommitOrder: proto.CloneOf(r.CommitOrder)}
 	}
@@ -207,6 +209,8 @@ func (t *Team) request(step Step, sight Sight) told.Request {
 	case Free:
 		commit = Choose(sight.Waiting, step.Choice)
 		return about(commit, told.Free{CommitOrder: &api.CommitOrder{Service: service, Commit: commit}})
+	case Accept:
+		return about(commit, told.Accept{CommitOrder: &api.CommitOrder{Service: service, Commit: commit}})
 	case Rebuild:
 		return about(commit, &api.RebuildRequest{Service: service, Commit: commit})
 	case Freeze:

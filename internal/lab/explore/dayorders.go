@@ -124,6 +124,8 @@ func (d *dayRun) command(o told.Order) *api.Command {
 		cmd.Kind = &api.Command_Steer{Steer: r}
 	case told.Hold:
 		cmd.Kind = &api.Command_HoldCommit{HoldCommit: r.CommitOrder}
+	case told.Accept:
+		cmd.Kind = &api.Command_AcceptTip{AcceptTip: r.CommitOrder}
 	case told.Free:
 		cmd.Kind = &api.Command_FreeCommit{FreeCommit: r.CommitOrder}
 	case *api.RebuildRequest:

@@ -27,6 +27,10 @@ func (m *Model) followCommits(e event) {
 	case Free:
 		delete(m.held, request.Commit)
 		m.freed[request.Commit] = true
+	case Accept:
+		if request.Commit != e.Service.GetAcceptedTip() && request.Commit != e.Service.GetHead() {
+			m.violate("wrong-tip", "%s was accepted, and the branch is to be followed to %q", request.Commit, e.Service.GetAcceptedTip())
+		}
 	}
 	for _, r := range e.accepted {
 		if r.StageIndex == 0 {

@@ -114,6 +114,7 @@ func TestTheModelSeesEachKindOfWrong(t *testing.T) {
 		"barred-build-returns": func(s *story) { s.rollsBack("r2").thaws().ships("ab") },
 		"freeze-ignored":       func(s *story) { s.rollsBack("r2").ships("abc") },
 		"held-commit-ships":    func(s *story) { s.confirms("first", Hold{&api.CommitOrder{Key: "hold", Commit: "c"}}, "").ships("abc") },
+		"wrong-tip":            func(s *story) { s.confirms("first", Accept{&api.CommitOrder{Key: "accept", Commit: "c"}}, "") },
 		"need-ignored":         func(s *story) { s.ships("abn") },
 		"dropped-commit-ships": func(s *story) { s.ships("abx") },
 		"train-goes-back":      func(s *story) { s.ships("ac") },

@@ -126,12 +126,13 @@ func (m *Model) followFreeze(e event) {
 	}
 }
 
-// The API uses one message for a freeze and a thaw, and one for a hold and its end. These types tell them apart.
+// The API uses one message for a freeze and a thaw, and one for the orders about a commit. These types tell them apart.
 type (
 	Freeze struct{ *api.ServiceOrder }
 	Thaw   struct{ *api.ServiceOrder }
 	Hold   struct{ *api.CommitOrder }
 	Free   struct{ *api.CommitOrder }
+	Accept struct{ *api.CommitOrder }
 )
 
 // followApprovals requires that a build enters a stage that needs an approval only if some answer has said that it was approved.
