@@ -85,6 +85,9 @@ func (b *builder) noteRevert(job *api.RevertJob, err error) {
 
 // runRevert reverts a culprit, and tells the controllers once that has been done or refused.
 func (b *builder) runRevert(ctx context.Context, job *api.RevertJob) error {
+	if job.Culprit.Before == "" { // The controllers know no earlier commit. Its rounds have left it out in the same way.
+		job.Culprit.Before = job.Culprit.Commit + "^"
+	}
 	space, release := b.workspace(job.Service.Name)
 	defer release()
 	log := b.log.With("service", job.Service.Name, "culprit", fleet.Short(job.Culprit.Commit))
