@@ -92,7 +92,9 @@ type Provider struct {
 	// How long the certificate from one sign-in is valid.
 	SessionMs int64 `protobuf:"varint,8,opt,name=session_ms,json=sessionMs,proto3" json:"session_ms,omitempty"`
 	// Root certificates in PEM, for a provider whose HTTPS certificate the machines would not otherwise trust.
-	Ca            string `protobuf:"bytes,9,opt,name=ca,proto3" json:"ca,omitempty"`
+	Ca string `protobuf:"bytes,9,opt,name=ca,proto3" json:"ca,omitempty"`
+	// How often the provider is asked whether a person still has an account, and which groups. Zero means five minutes.
+	RecheckMs     int64 `protobuf:"varint,8500,opt,name=recheck_ms,json=recheckMs,proto3" json:"recheck_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,13 @@ func (x *Provider) GetCa() string {
 		return x.Ca
 	}
 	return ""
+}
+
+func (x *Provider) GetRecheckMs() int64 {
+	if x != nil {
+		return x.RecheckMs
+	}
+	return 0
 }
 
 // Gives a role to the callers that match. A caller must be one of the users or in one of the groups, if any are listed,
@@ -512,10 +521,17 @@ type SignInRequest struct {
 	IdToken string                 `protobuf:"bytes,1,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
 	// The Ed25519 key that the certificate is to be for.
 	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	// By that key, over "fleetwave sign-in", a zero byte and the ID token.
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By that key, over "fleetwave sign-in", a zero byte and the ID token or the renewal.
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// With an ID token: the refresh token that came with it. The caller should keep no copy.
+	RefreshToken string `protobuf:"bytes,8500,opt,name=refresh_token,json=refreshToken,proto3" json:"refresh_token,omitempty"`
+	// In place of an ID token: the session's last Credentials.renewal.
+	Renewal []byte `protobuf:"bytes,8501,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	// A further key of the same session, and its own signature.
+	SecondKey       []byte `protobuf:"bytes,8502,opt,name=second_key,json=secondKey,proto3" json:"second_key,omitempty"`
+	SecondSignature []byte `protobuf:"bytes,8503,opt,name=second_signature,json=secondSignature,proto3" json:"second_signature,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SignInRequest) Reset() {
@@ -569,6 +585,112 @@ func (x *SignInRequest) GetSignature() []byte {
 	return nil
 }
 
+func (x *SignInRequest) GetRefreshToken() string {
+	if x != nil {
+		return x.RefreshToken
+	}
+	return ""
+}
+
+func (x *SignInRequest) GetRenewal() []byte {
+	if x != nil {
+		return x.Renewal
+	}
+	return nil
+}
+
+func (x *SignInRequest) GetSecondKey() []byte {
+	if x != nil {
+		return x.SecondKey
+	}
+	return nil
+}
+
+func (x *SignInRequest) GetSecondSignature() []byte {
+	if x != nil {
+		return x.SecondSignature
+	}
+	return nil
+}
+
+// What the leader needs to renew a session. Its holder keeps it, encrypted with the fleet's keys.
+type SessionRenewal struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Provider     string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	User         string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	RefreshToken string                 `protobuf:"bytes,3,opt,name=refresh_token,json=refreshToken,proto3" json:"refresh_token,omitempty"`
+	EndsUnixS    int64                  `protobuf:"varint,4,opt,name=ends_unix_s,json=endsUnixS,proto3" json:"ends_unix_s,omitempty"`
+	// MemberList.sign_outs when the session began.
+	SignOuts      uint32 `protobuf:"varint,5,opt,name=sign_outs,json=signOuts,proto3" json:"sign_outs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionRenewal) Reset() {
+	*x = SessionRenewal{}
+	mi := &file_access_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionRenewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionRenewal) ProtoMessage() {}
+
+func (x *SessionRenewal) ProtoReflect() protoreflect.Message {
+	mi := &file_access_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionRenewal.ProtoReflect.Descriptor instead.
+func (*SessionRenewal) Descriptor() ([]byte, []int) {
+	return file_access_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SessionRenewal) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *SessionRenewal) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *SessionRenewal) GetRefreshToken() string {
+	if x != nil {
+		return x.RefreshToken
+	}
+	return ""
+}
+
+func (x *SessionRenewal) GetEndsUnixS() int64 {
+	if x != nil {
+		return x.EndsUnixS
+	}
+	return 0
+}
+
+func (x *SessionRenewal) GetSignOuts() uint32 {
+	if x != nil {
+		return x.SignOuts
+	}
+	return 0
+}
+
 var File_access_proto protoreflect.FileDescriptor
 
 const file_access_proto_rawDesc = "" +
@@ -576,7 +698,7 @@ const file_access_proto_rawDesc = "" +
 	"\faccess.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"o\n" +
 	"\x06Access\x124\n" +
 	"\tproviders\x18\x01 \x03(\v2\x16.fleetwave.v1.ProviderR\tproviders\x12/\n" +
-	"\x06grants\x18\x02 \x03(\v2\x17.fleetwave.v1.RoleGrantR\x06grants\"\xf8\x01\n" +
+	"\x06grants\x18\x02 \x03(\v2\x17.fleetwave.v1.RoleGrantR\x06grants\"\x98\x02\n" +
 	"\bProvider\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x1b\n" +
@@ -588,7 +710,9 @@ const file_access_proto_rawDesc = "" +
 	"\fgroups_claim\x18\a \x01(\tR\vgroupsClaim\x12\x1d\n" +
 	"\n" +
 	"session_ms\x18\b \x01(\x03R\tsessionMs\x12\x0e\n" +
-	"\x02ca\x18\t \x01(\tR\x02ca\"\x91\x02\n" +
+	"\x02ca\x18\t \x01(\tR\x02ca\x12\x1e\n" +
+	"\n" +
+	"recheck_ms\x18\xb4B \x01(\x03R\trecheckMs\"\x91\x02\n" +
 	"\tRoleGrant\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x12\x16\n" +
@@ -609,12 +733,23 @@ const file_access_proto_rawDesc = "" +
 	"\x05fleet\x18\x02 \x01(\tR\x05fleet\"\x16\n" +
 	"\x14ListProvidersRequest\"M\n" +
 	"\x15ListProvidersResponse\x124\n" +
-	"\tproviders\x18\x01 \x03(\v2\x16.fleetwave.v1.ProviderR\tproviders\"g\n" +
+	"\tproviders\x18\x01 \x03(\v2\x16.fleetwave.v1.ProviderR\tproviders\"\xf4\x01\n" +
 	"\rSignInRequest\x12\x19\n" +
 	"\bid_token\x18\x01 \x01(\tR\aidToken\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignatureB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12$\n" +
+	"\rrefresh_token\x18\xb4B \x01(\tR\frefreshToken\x12\x19\n" +
+	"\arenewal\x18\xb5B \x01(\fR\arenewal\x12\x1e\n" +
+	"\n" +
+	"second_key\x18\xb6B \x01(\fR\tsecondKey\x12*\n" +
+	"\x10second_signature\x18\xb7B \x01(\fR\x0fsecondSignature\"\xa2\x01\n" +
+	"\x0eSessionRenewal\x12\x1a\n" +
+	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12#\n" +
+	"\rrefresh_token\x18\x03 \x01(\tR\frefreshToken\x12\x1e\n" +
+	"\vends_unix_s\x18\x04 \x01(\x03R\tendsUnixS\x12\x1b\n" +
+	"\tsign_outs\x18\x05 \x01(\rR\bsignOutsB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_access_proto_rawDescOnce sync.Once
@@ -628,7 +763,7 @@ func file_access_proto_rawDescGZIP() []byte {
 	return file_access_proto_rawDescData
 }
 
-var file_access_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_access_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_access_proto_goTypes = []any{
 	(*Access)(nil),                // 0: fleetwave.v1.Access
 	(*Provider)(nil),              // 1: fleetwave.v1.Provider
@@ -639,14 +774,15 @@ var file_access_proto_goTypes = []any{
 	(*ListProvidersRequest)(nil),  // 6: fleetwave.v1.ListProvidersRequest
 	(*ListProvidersResponse)(nil), // 7: fleetwave.v1.ListProvidersResponse
 	(*SignInRequest)(nil),         // 8: fleetwave.v1.SignInRequest
-	nil,                           // 9: fleetwave.v1.RoleGrant.ClaimsEntry
-	(Role)(0),                     // 10: fleetwave.v1.Role
+	(*SessionRenewal)(nil),        // 9: fleetwave.v1.SessionRenewal
+	nil,                           // 10: fleetwave.v1.RoleGrant.ClaimsEntry
+	(Role)(0),                     // 11: fleetwave.v1.Role
 }
 var file_access_proto_depIdxs = []int32{
 	1,  // 0: fleetwave.v1.Access.providers:type_name -> fleetwave.v1.Provider
 	2,  // 1: fleetwave.v1.Access.grants:type_name -> fleetwave.v1.RoleGrant
-	9,  // 2: fleetwave.v1.RoleGrant.claims:type_name -> fleetwave.v1.RoleGrant.ClaimsEntry
-	10, // 3: fleetwave.v1.RoleGrant.role:type_name -> fleetwave.v1.Role
+	10, // 2: fleetwave.v1.RoleGrant.claims:type_name -> fleetwave.v1.RoleGrant.ClaimsEntry
+	11, // 3: fleetwave.v1.RoleGrant.role:type_name -> fleetwave.v1.Role
 	0,  // 4: fleetwave.v1.SetAccessRequest.access:type_name -> fleetwave.v1.Access
 	0,  // 5: fleetwave.v1.GetAccessResponse.access:type_name -> fleetwave.v1.Access
 	1,  // 6: fleetwave.v1.ListProvidersResponse.providers:type_name -> fleetwave.v1.Provider
@@ -669,7 +805,7 @@ func file_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_access_proto_rawDesc), len(file_access_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

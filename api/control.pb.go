@@ -5478,9 +5478,11 @@ type BackupPart struct {
 	// In the first part of a restore.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// In the first part of a restore: stores that do not answer, and that the operator knows to be down.
-	StoresDown    []string `protobuf:"bytes,590,rep,name=stores_down,json=storesDown,proto3" json:"stores_down,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoresDown []string `protobuf:"bytes,590,rep,name=stores_down,json=storesDown,proto3" json:"stores_down,omitempty"`
+	// In the first part of a restore: by the recovery key, over "fleetwave restore", a zero byte and the caller's public key.
+	RecoverySignature []byte `protobuf:"bytes,8500,opt,name=recovery_signature,json=recoverySignature,proto3" json:"recovery_signature,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BackupPart) Reset() {
@@ -5534,6 +5536,66 @@ func (x *BackupPart) GetStoresDown() []string {
 	return nil
 }
 
+func (x *BackupPart) GetRecoverySignature() []byte {
+	if x != nil {
+		return x.RecoverySignature
+	}
+	return nil
+}
+
+type SetRecoveryKeyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// An Ed25519 key.
+	PublicKey     []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRecoveryKeyRequest) Reset() {
+	*x = SetRecoveryKeyRequest{}
+	mi := &file_control_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRecoveryKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRecoveryKeyRequest) ProtoMessage() {}
+
+func (x *SetRecoveryKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRecoveryKeyRequest.ProtoReflect.Descriptor instead.
+func (*SetRecoveryKeyRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *SetRecoveryKeyRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SetRecoveryKeyRequest) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
 type KeepRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -5554,7 +5616,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5566,7 +5628,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5579,7 +5641,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *KeepRequest) GetKey() string {
@@ -5641,7 +5703,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5653,7 +5715,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5666,7 +5728,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -5687,7 +5749,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5699,7 +5761,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5712,7 +5774,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -5747,7 +5809,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5759,7 +5821,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5772,7 +5834,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -5802,7 +5864,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5814,7 +5876,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5827,7 +5889,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -5935,7 +5997,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5947,7 +6009,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5960,7 +6022,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -6311,7 +6373,7 @@ type ServiceHealth struct {
 
 func (x *ServiceHealth) Reset() {
 	*x = ServiceHealth{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6323,7 +6385,7 @@ func (x *ServiceHealth) String() string {
 func (*ServiceHealth) ProtoMessage() {}
 
 func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6336,7 +6398,7 @@ func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHealth.ProtoReflect.Descriptor instead.
 func (*ServiceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ServiceHealth) GetHosts() uint32 {
@@ -6423,7 +6485,7 @@ type KeptPrograms struct {
 
 func (x *KeptPrograms) Reset() {
 	*x = KeptPrograms{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6435,7 +6497,7 @@ func (x *KeptPrograms) String() string {
 func (*KeptPrograms) ProtoMessage() {}
 
 func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6448,7 +6510,7 @@ func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPrograms.ProtoReflect.Descriptor instead.
 func (*KeptPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *KeptPrograms) GetHosts() *SomeHosts {
@@ -6492,7 +6554,7 @@ type OldPrograms struct {
 
 func (x *OldPrograms) Reset() {
 	*x = OldPrograms{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6504,7 +6566,7 @@ func (x *OldPrograms) String() string {
 func (*OldPrograms) ProtoMessage() {}
 
 func (x *OldPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6517,7 +6579,7 @@ func (x *OldPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldPrograms.ProtoReflect.Descriptor instead.
 func (*OldPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *OldPrograms) GetKilled() *SomeHosts {
@@ -6573,7 +6635,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6585,7 +6647,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6598,7 +6660,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -6639,7 +6701,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6651,7 +6713,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6664,7 +6726,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *StageStatus) GetName() string {
@@ -6760,7 +6822,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6772,7 +6834,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6785,7 +6847,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -6878,7 +6940,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6890,7 +6952,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6903,7 +6965,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -6949,7 +7011,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6961,7 +7023,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6974,7 +7036,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -7021,7 +7083,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7033,7 +7095,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7046,7 +7108,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -7110,7 +7172,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7122,7 +7184,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7135,7 +7197,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -7176,7 +7238,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7188,7 +7250,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7201,7 +7263,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -7236,7 +7298,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7248,7 +7310,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7261,7 +7323,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Flow) GetBuild() string {
@@ -7326,7 +7388,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7338,7 +7400,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7351,7 +7413,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -7385,7 +7447,7 @@ type IntroduceRequest struct {
 
 func (x *IntroduceRequest) Reset() {
 	*x = IntroduceRequest{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7397,7 +7459,7 @@ func (x *IntroduceRequest) String() string {
 func (*IntroduceRequest) ProtoMessage() {}
 
 func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7410,7 +7472,7 @@ func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceRequest.ProtoReflect.Descriptor instead.
 func (*IntroduceRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *IntroduceRequest) GetCertificate() []byte {
@@ -7430,7 +7492,7 @@ type IntroduceResponse struct {
 
 func (x *IntroduceResponse) Reset() {
 	*x = IntroduceResponse{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7442,7 +7504,7 @@ func (x *IntroduceResponse) String() string {
 func (*IntroduceResponse) ProtoMessage() {}
 
 func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7455,7 +7517,7 @@ func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceResponse.ProtoReflect.Descriptor instead.
 func (*IntroduceResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *IntroduceResponse) GetOffRecord() []byte {
@@ -7475,7 +7537,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7487,7 +7549,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7500,7 +7562,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -7515,15 +7577,19 @@ type Credentials struct {
 	// DER.
 	Certificate []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// Hosts only: the key that their proofs of health are made with.
-	ProofKey      []byte  `protobuf:"bytes,2,opt,name=proof_key,json=proofKey,proto3" json:"proof_key,omitempty"`
-	MemberList    *Signed `protobuf:"bytes,3,opt,name=member_list,json=roster,proto3" json:"member_list,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProofKey   []byte  `protobuf:"bytes,2,opt,name=proof_key,json=proofKey,proto3" json:"proof_key,omitempty"`
+	MemberList *Signed `protobuf:"bytes,3,opt,name=member_list,json=roster,proto3" json:"member_list,omitempty"`
+	// Sessions only: what SignInRequest.renewal takes. Only the controllers can read it.
+	Renewal []byte `protobuf:"bytes,8500,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	// The certificate for SignInRequest.second_key.
+	SecondCertificate []byte `protobuf:"bytes,8501,opt,name=second_certificate,json=secondCertificate,proto3" json:"second_certificate,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7535,7 +7601,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7548,7 +7614,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -7572,6 +7638,20 @@ func (x *Credentials) GetMemberList() *Signed {
 	return nil
 }
 
+func (x *Credentials) GetRenewal() []byte {
+	if x != nil {
+		return x.Renewal
+	}
+	return nil
+}
+
+func (x *Credentials) GetSecondCertificate() []byte {
+	if x != nil {
+		return x.SecondCertificate
+	}
+	return nil
+}
+
 type LeaveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -7580,7 +7660,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7592,7 +7672,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7605,7 +7685,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 type GetRosterRequest struct {
@@ -7616,7 +7696,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7628,7 +7708,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7641,7 +7721,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 type ObserveCommitsRequest struct {
@@ -7667,7 +7747,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7679,7 +7759,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7692,7 +7772,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{92}
+	return file_control_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -7776,7 +7856,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7788,7 +7868,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7801,7 +7881,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{93}
+	return file_control_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -7854,7 +7934,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7866,7 +7946,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7879,7 +7959,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{94}
+	return file_control_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Setback) GetCommit() string {
@@ -7934,7 +8014,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7946,7 +8026,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7959,7 +8039,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{95}
+	return file_control_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -8038,7 +8118,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8050,7 +8130,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8063,7 +8143,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{96}
+	return file_control_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Change) GetCommit() string {
@@ -8090,7 +8170,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8102,7 +8182,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8115,7 +8195,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{97}
+	return file_control_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -8157,7 +8237,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8169,7 +8249,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8182,7 +8262,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{98}
+	return file_control_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -8300,7 +8380,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8312,7 +8392,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8325,7 +8405,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{99}
+	return file_control_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -8404,7 +8484,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8416,7 +8496,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8429,7 +8509,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{100}
+	return file_control_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -8488,7 +8568,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8500,7 +8580,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8513,7 +8593,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{101}
+	return file_control_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -8567,7 +8647,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8579,7 +8659,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8592,7 +8672,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{102}
+	return file_control_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -9198,13 +9278,18 @@ const file_control_proto_rawDesc = "" +
 	"\rACTION_REMOVE\x10\x03\"\x1f\n" +
 	"\vKeysRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"\x0f\n" +
-	"\rBackupRequest\"Z\n" +
+	"\rBackupRequest\"\x8a\x01\n" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12 \n" +
 	"\vstores_down\x18\xce\x04 \x03(\tR\n" +
-	"storesDown\"\xca\x01\n" +
+	"storesDown\x12.\n" +
+	"\x12recovery_signature\x18\xb4B \x01(\fR\x11recoverySignature\"H\n" +
+	"\x15SetRecoveryKeyRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xca\x01\n" +
 	"\vKeepRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -9385,11 +9470,13 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"off_record\x18\x01 \x01(\fR\toffRecord\"(\n" +
 	"\fRenewRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x7f\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xca\x01\n" +
 	"\vCredentials\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1b\n" +
 	"\tproof_key\x18\x02 \x01(\fR\bproofKey\x121\n" +
-	"\vmember_list\x18\x03 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\"\x0e\n" +
+	"\vmember_list\x18\x03 \x01(\v2\x14.fleetwave.v1.SignedR\x06roster\x12\x19\n" +
+	"\arenewal\x18\xb4B \x01(\fR\arenewal\x12.\n" +
+	"\x12second_certificate\x18\xb5B \x01(\fR\x11secondCertificate\"\x0e\n" +
 	"\fLeaveRequest\"\x12\n" +
 	"\x10GetRosterRequest\"\x9a\x02\n" +
 	"\x15ObserveCommitsRequest\x12\x18\n" +
@@ -9499,7 +9586,7 @@ const file_control_proto_rawDesc = "" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\x12&\n" +
 	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith\x12(\n" +
 	"\x0fcommands_digest\x18\x9c1 \x01(\tR\x0ecommandsDigest\x12\x19\n" +
-	"\aoverdue\x18\xd0A \x01(\bR\aoverdue2\xdd\x19\n" +
+	"\aoverdue\x18\xd0A \x01(\bR\aoverdue2\xa8\x1a\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -9550,6 +9637,7 @@ const file_control_proto_rawDesc = "" +
 	"RotateKeys\x12\x19.fleetwave.v1.KeysRequest\x1a\x12.fleetwave.v1.Done\x12;\n" +
 	"\n" +
 	"RetireKeys\x12\x19.fleetwave.v1.KeysRequest\x1a\x12.fleetwave.v1.Done\x12I\n" +
+	"\x0eSetRecoveryKey\x12#.fleetwave.v1.SetRecoveryKeyRequest\x1a\x12.fleetwave.v1.Done\x12I\n" +
 	"\bDescribe\x12\x1d.fleetwave.v1.DescribeRequest\x1a\x1e.fleetwave.v1.DescribeResponse\x12=\n" +
 	"\bOverrule\x12\x1d.fleetwave.v1.OverruleRequest\x1a\x12.fleetwave.v1.Done\x12D\n" +
 	"\aRestore\x12\x18.fleetwave.v1.BackupPart\x1a\x1d.fleetwave.v1.RestoreResponse(\x01\x12C\n" +
@@ -9589,7 +9677,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 115)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 116)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -9661,104 +9749,105 @@ var file_control_proto_goTypes = []any{
 	(*KeysRequest)(nil),                 // 67: fleetwave.v1.KeysRequest
 	(*BackupRequest)(nil),               // 68: fleetwave.v1.BackupRequest
 	(*BackupPart)(nil),                  // 69: fleetwave.v1.BackupPart
-	(*KeepRequest)(nil),                 // 70: fleetwave.v1.KeepRequest
-	(*RestoreResponse)(nil),             // 71: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 72: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 73: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 74: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 75: fleetwave.v1.ServiceStatus
-	(*ServiceHealth)(nil),               // 76: fleetwave.v1.ServiceHealth
-	(*KeptPrograms)(nil),                // 77: fleetwave.v1.KeptPrograms
-	(*OldPrograms)(nil),                 // 78: fleetwave.v1.OldPrograms
-	(*SomeHosts)(nil),                   // 79: fleetwave.v1.SomeHosts
-	(*StageStatus)(nil),                 // 80: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 81: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 82: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 83: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 84: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 85: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 86: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 87: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 88: fleetwave.v1.EnrolRequest
-	(*IntroduceRequest)(nil),            // 89: fleetwave.v1.IntroduceRequest
-	(*IntroduceResponse)(nil),           // 90: fleetwave.v1.IntroduceResponse
-	(*RenewRequest)(nil),                // 91: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 92: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 93: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 94: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 95: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 96: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 97: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 98: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 99: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 100: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 101: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 102: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 103: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 104: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 105: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 106: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 107: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 108: fleetwave.v1.DescribeResponse.StoresBehindEntry
-	nil,                                 // 109: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 110: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 111: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 112: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 113: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 114: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 115: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 116: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 117: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 118: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 119: fleetwave.v1.Stamp
-	(*Release)(nil),                     // 120: fleetwave.v1.Release
-	(*Selector)(nil),                    // 121: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 122: fleetwave.v1.Stage
-	(*Tree)(nil),                        // 123: fleetwave.v1.Tree
-	(*Signed)(nil),                      // 124: fleetwave.v1.Signed
-	(*Node)(nil),                        // 125: fleetwave.v1.Node
-	(*Policy)(nil),                      // 126: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 127: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 128: fleetwave.v1.Commit
-	(CommitState_Reason)(0),             // 129: fleetwave.v1.CommitState.Reason
-	(*CanaryRun)(nil),                   // 130: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 131: fleetwave.v1.Role
-	(*Limits)(nil),                      // 132: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 133: fleetwave.v1.Incident
-	(*Proposal)(nil),                    // 134: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 135: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 136: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 137: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 138: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 139: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 140: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 141: fleetwave.v1.ListProvidersResponse
+	(*SetRecoveryKeyRequest)(nil),       // 70: fleetwave.v1.SetRecoveryKeyRequest
+	(*KeepRequest)(nil),                 // 71: fleetwave.v1.KeepRequest
+	(*RestoreResponse)(nil),             // 72: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 73: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 74: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 75: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 76: fleetwave.v1.ServiceStatus
+	(*ServiceHealth)(nil),               // 77: fleetwave.v1.ServiceHealth
+	(*KeptPrograms)(nil),                // 78: fleetwave.v1.KeptPrograms
+	(*OldPrograms)(nil),                 // 79: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 80: fleetwave.v1.SomeHosts
+	(*StageStatus)(nil),                 // 81: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 82: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 83: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 84: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 85: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 86: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 87: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 88: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 89: fleetwave.v1.EnrolRequest
+	(*IntroduceRequest)(nil),            // 90: fleetwave.v1.IntroduceRequest
+	(*IntroduceResponse)(nil),           // 91: fleetwave.v1.IntroduceResponse
+	(*RenewRequest)(nil),                // 92: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 93: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 94: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 95: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 96: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 97: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 98: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 99: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 100: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 101: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 102: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 103: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 104: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 105: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 106: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 107: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 108: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 109: fleetwave.v1.DescribeResponse.StoresBehindEntry
+	nil,                                 // 110: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 111: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 112: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 113: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 114: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 115: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 116: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 117: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 118: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 119: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 120: fleetwave.v1.Stamp
+	(*Release)(nil),                     // 121: fleetwave.v1.Release
+	(*Selector)(nil),                    // 122: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 123: fleetwave.v1.Stage
+	(*Tree)(nil),                        // 124: fleetwave.v1.Tree
+	(*Signed)(nil),                      // 125: fleetwave.v1.Signed
+	(*Node)(nil),                        // 126: fleetwave.v1.Node
+	(*Policy)(nil),                      // 127: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 128: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 129: fleetwave.v1.Commit
+	(CommitState_Reason)(0),             // 130: fleetwave.v1.CommitState.Reason
+	(*CanaryRun)(nil),                   // 131: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 132: fleetwave.v1.Role
+	(*Limits)(nil),                      // 133: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 134: fleetwave.v1.Incident
+	(*Proposal)(nil),                    // 135: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 136: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 137: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 138: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 139: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 140: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 141: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 142: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	118, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	119, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	21,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	21,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	119, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	120, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	10,  // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	106, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	118, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	107, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	119, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	20,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	21,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	80,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	81,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	19,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	99,  // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
-	120, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	121, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	120, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	120, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	120, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	122, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	100, // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
+	121, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	122, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	121, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	121, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	121, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	123, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	18,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	123, // 19: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
-	124, // 20: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	125, // 21: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	126, // 22: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	127, // 23: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	124, // 19: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
+	125, // 20: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	126, // 21: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	127, // 22: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	128, // 23: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	35,  // 24: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
 	38,  // 25: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
 	36,  // 26: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
@@ -9766,93 +9855,93 @@ var file_control_proto_depIdxs = []int32{
 	37,  // 28: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	34,  // 29: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
 	0,   // 30: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	128, // 31: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	129, // 31: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	40,  // 32: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	128, // 33: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	129, // 33: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	41,  // 34: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	79,  // 35: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	79,  // 36: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	129, // 37: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
-	128, // 38: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	80,  // 35: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	80,  // 36: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
+	130, // 37: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
+	129, // 38: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
 	46,  // 39: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	130, // 40: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	121, // 41: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	131, // 40: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	122, // 41: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	52,  // 42: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	125, // 43: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	126, // 43: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	53,  // 44: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 45: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	107, // 46: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	131, // 47: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	121, // 48: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	132, // 49: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	108, // 46: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	132, // 47: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	122, // 48: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	133, // 49: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
 	62,  // 50: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	119, // 51: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	125, // 52: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	108, // 53: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	109, // 54: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	110, // 55: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	111, // 56: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	112, // 57: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	113, // 58: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	120, // 51: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	126, // 52: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	109, // 53: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	110, // 54: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	111, // 55: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	112, // 56: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	113, // 57: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	114, // 58: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
 	2,   // 59: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	125, // 60: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	124, // 61: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	75,  // 62: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	119, // 63: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	127, // 64: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	84,  // 65: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	85,  // 66: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	87,  // 67: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	126, // 60: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	125, // 61: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	76,  // 62: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	120, // 63: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	128, // 64: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	85,  // 65: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	86,  // 66: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	88,  // 67: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
 	21,  // 68: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	83,  // 69: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	82,  // 70: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	128, // 71: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	128, // 72: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	133, // 73: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	80,  // 74: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	76,  // 75: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	79,  // 76: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	79,  // 77: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	79,  // 78: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	79,  // 79: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	128, // 80: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	79,  // 81: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	79,  // 82: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	79,  // 83: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	78,  // 84: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	77,  // 85: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	79,  // 86: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	79,  // 87: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	79,  // 88: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	79,  // 89: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	79,  // 90: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	79,  // 91: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	81,  // 92: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	119, // 93: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	130, // 94: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	84,  // 95: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	87,  // 96: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	86,  // 97: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	84,  // 98: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	125, // 99: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	124, // 100: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	128, // 101: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	114, // 102: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	115, // 103: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	116, // 104: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	117, // 105: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	118, // 106: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	128, // 107: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	99,  // 108: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	99,  // 109: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	123, // 110: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	96,  // 111: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	118, // 112: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	99,  // 113: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	134, // 114: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	134, // 115: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	97,  // 116: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	97,  // 117: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	84,  // 69: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	83,  // 70: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	129, // 71: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	129, // 72: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	134, // 73: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	81,  // 74: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	77,  // 75: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	80,  // 76: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	80,  // 77: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	80,  // 78: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	80,  // 79: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	129, // 80: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	80,  // 81: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	80,  // 82: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	80,  // 83: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	79,  // 84: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	78,  // 85: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	80,  // 86: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	80,  // 87: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	80,  // 88: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	80,  // 89: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	80,  // 90: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	80,  // 91: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	82,  // 92: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	120, // 93: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	131, // 94: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	85,  // 95: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	88,  // 96: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	87,  // 97: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	85,  // 98: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	126, // 99: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	125, // 100: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	129, // 101: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	115, // 102: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	116, // 103: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	117, // 104: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	118, // 105: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	119, // 106: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	129, // 107: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	100, // 108: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	100, // 109: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	124, // 110: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	97,  // 111: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	119, // 112: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	100, // 113: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	135, // 114: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	135, // 115: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	98,  // 116: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	98,  // 117: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
 	4,   // 118: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
 	16,  // 119: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
 	17,  // 120: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
@@ -9884,8 +9973,8 @@ var file_control_proto_depIdxs = []int32{
 	54,  // 146: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
 	56,  // 147: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
 	55,  // 148: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	135, // 149: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	136, // 150: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	136, // 149: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	137, // 150: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
 	59,  // 151: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
 	58,  // 152: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
 	60,  // 153: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
@@ -9894,91 +9983,93 @@ var file_control_proto_depIdxs = []int32{
 	68,  // 156: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
 	67,  // 157: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
 	67,  // 158: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	63,  // 159: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	65,  // 160: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	69,  // 161: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	70,  // 162: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	72,  // 163: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	73,  // 164: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	73,  // 165: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	88,  // 166: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	137, // 167: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	138, // 168: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	91,  // 169: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	94,  // 170: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	14,  // 171: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	93,  // 172: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	89,  // 173: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	95,  // 174: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	96,  // 175: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	103, // 176: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	105, // 177: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	100, // 178: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	102, // 179: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 180: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 181: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	18,  // 182: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	23,  // 183: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 184: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 185: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	9,   // 186: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	12,  // 187: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 188: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	25,  // 189: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	139, // 190: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	127, // 191: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	127, // 192: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	31,  // 193: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	33,  // 194: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	127, // 195: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 196: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	127, // 197: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	127, // 198: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	40,  // 199: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	47,  // 200: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	49,  // 201: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 202: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 203: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 204: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 205: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	3,   // 206: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	51,  // 207: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	125, // 208: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	57,  // 209: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 210: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 211: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	140, // 212: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 213: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	3,   // 214: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
-	61,  // 215: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	7,   // 216: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	3,   // 217: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	69,  // 218: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 219: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 220: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	64,  // 221: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 222: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	71,  // 223: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	18,  // 224: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 225: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	74,  // 226: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	74,  // 227: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	92,  // 228: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	141, // 229: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	92,  // 230: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	92,  // 231: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	124, // 232: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	15,  // 233: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 234: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	90,  // 235: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	3,   // 236: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	98,  // 237: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	104, // 238: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 239: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	101, // 240: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 241: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	180, // [180:242] is the sub-list for method output_type
-	118, // [118:180] is the sub-list for method input_type
+	70,  // 159: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
+	63,  // 160: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	65,  // 161: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	69,  // 162: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	71,  // 163: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	73,  // 164: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	74,  // 165: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	74,  // 166: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	89,  // 167: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	138, // 168: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	139, // 169: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	92,  // 170: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	95,  // 171: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	14,  // 172: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	94,  // 173: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	90,  // 174: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	96,  // 175: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	97,  // 176: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	104, // 177: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	106, // 178: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	101, // 179: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	103, // 180: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 181: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 182: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	18,  // 183: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	23,  // 184: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 185: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 186: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	9,   // 187: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	12,  // 188: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 189: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	25,  // 190: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	140, // 191: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	128, // 192: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	128, // 193: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	31,  // 194: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	33,  // 195: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	128, // 196: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 197: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	128, // 198: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	128, // 199: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	40,  // 200: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	47,  // 201: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	49,  // 202: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 203: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 204: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 205: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 206: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	3,   // 207: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	51,  // 208: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	126, // 209: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	57,  // 210: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 211: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 212: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	141, // 213: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 214: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	3,   // 215: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
+	61,  // 216: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	7,   // 217: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	3,   // 218: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	69,  // 219: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 220: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 221: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	3,   // 222: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
+	64,  // 223: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 224: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	72,  // 225: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	18,  // 226: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 227: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	75,  // 228: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	75,  // 229: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	93,  // 230: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	142, // 231: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	93,  // 232: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	93,  // 233: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	125, // 234: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	15,  // 235: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 236: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	91,  // 237: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	3,   // 238: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	99,  // 239: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	105, // 240: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 241: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	102, // 242: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 243: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	181, // [181:244] is the sub-list for method output_type
+	118, // [118:181] is the sub-list for method input_type
 	118, // [118:118] is the sub-list for extension type_name
 	118, // [118:118] is the sub-list for extension extendee
 	0,   // [0:118] is the sub-list for field type_name
@@ -10007,7 +10098,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   115,
+			NumMessages:   116,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -1302,6 +1302,8 @@ func (x *Scope) GetServices() map[string]Role {
 
 type Session struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// If it is not zero, no call may begin after this time, until the identity provider has been asked again.
+	VouchedUntilUnixS int64 `protobuf:"varint,8500,opt,name=vouched_until_unix_s,json=vouchedUntilUnixS,proto3" json:"vouched_until_unix_s,omitempty"`
 	// The member list's sign_outs when the session began.
 	SignOuts      uint32 `protobuf:"varint,1,opt,name=sign_outs,json=signOuts,proto3" json:"sign_outs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1338,6 +1340,13 @@ func (*Session) Descriptor() ([]byte, []int) {
 	return file_fleet_proto_rawDescGZIP(), []int{4}
 }
 
+func (x *Session) GetVouchedUntilUnixS() int64 {
+	if x != nil {
+		return x.VouchedUntilUnixS
+	}
+	return 0
+}
+
 func (x *Session) GetSignOuts() uint32 {
 	if x != nil {
 		return x.SignOuts
@@ -1370,6 +1379,8 @@ type MemberList struct {
 	ForgottenSerials []*SerialRange `protobuf:"bytes,600,rep,name=forgotten_serials,json=forgottenSerials,proto3" json:"forgotten_serials,omitempty"`
 	// How many stores have left this list. One that has left may have had the last mark.
 	StoreRetirements uint32 `protobuf:"varint,740,opt,name=store_retirements,json=storeRetirements,proto3" json:"store_retirements,omitempty"`
+	// The public half of the key that a restore needs. A fleet from before version 0.5.0 has none until an admin makes one.
+	RecoveryKey []byte `protobuf:"bytes,8500,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
 	// The series of releases, such as "0.5", to which the last upgrade was finished. Nodes and commands of earlier ones are refused.
 	LeastSeries   string `protobuf:"bytes,8800,opt,name=least_series,json=leastSeries,proto3" json:"least_series,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1488,6 +1499,13 @@ func (x *MemberList) GetStoreRetirements() uint32 {
 		return x.StoreRetirements
 	}
 	return 0
+}
+
+func (x *MemberList) GetRecoveryKey() []byte {
+	if x != nil {
+		return x.RecoveryKey
+	}
+	return nil
 }
 
 func (x *MemberList) GetLeastSeries() string {
@@ -4343,9 +4361,10 @@ type Goal struct {
 	RecentSuccesses []byte `protobuf:"bytes,5801,opt,name=recent_successes,json=recentSuccesses,proto3" json:"recent_successes,omitempty"`
 	// Likewise, what operators have stopped.
 	Stops *Stops `protobuf:"bytes,6400,opt,name=stops,proto3" json:"stops,omitempty"`
-	// Likewise, the policy of the running rollout. It has no comparisons, and so no address or command: there is only a digest of those.
-	RunningPolicy      *Policy `protobuf:"bytes,5900,opt,name=running_policy,json=runningPolicy,proto3" json:"running_policy,omitempty"`
-	RunningComparisons []byte  `protobuf:"bytes,5901,opt,name=running_comparisons,json=runningComparisons,proto3" json:"running_comparisons,omitempty"`
+	// Likewise, the policy's bounds on how many hosts switch at once.
+	RunningPolicy *Policy `protobuf:"bytes,5900,opt,name=running_policy,json=runningPolicy,proto3" json:"running_policy,omitempty"`
+	// Only version 0.4.0 wrote this.
+	RunningComparisons []byte `protobuf:"bytes,5901,opt,name=running_comparisons,json=runningComparisons,proto3" json:"running_comparisons,omitempty"`
 	// Releases with this sequence or a lower one have a home that is data, whatever they state. It is the highest number until an
 	// operator abandons the home, and zero if the service's home has never been data.
 	DataHomeThrough uint64 `protobuf:"varint,8100,opt,name=data_home_through,json=dataHomeThrough,proto3" json:"data_home_through,omitempty"`
@@ -7381,9 +7400,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\bservices\x18\x02 \x03(\v2!.fleetwave.v1.Scope.ServicesEntryR\bservices\x1aO\n" +
 	"\rServicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x05value:\x028\x01\"&\n" +
-	"\aSession\x12\x1b\n" +
-	"\tsign_outs\x18\x01 \x01(\rR\bsignOuts\"\xb3\x04\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x05value:\x028\x01\"X\n" +
+	"\aSession\x120\n" +
+	"\x14vouched_until_unix_s\x18\xb4B \x01(\x03R\x11vouchedUntilUnixS\x12\x1b\n" +
+	"\tsign_outs\x18\x01 \x01(\rR\bsignOuts\"\xd7\x04\n" +
 	"\n" +
 	"MemberList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
@@ -7398,6 +7418,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06admins\x18\x18 \x03(\v2\x12.fleetwave.v1.NodeR\x06admins\x12G\n" +
 	"\x11forgotten_serials\x18\xd8\x04 \x03(\v2\x19.fleetwave.v1.SerialRangeR\x10forgottenSerials\x12,\n" +
 	"\x11store_retirements\x18\xe4\x05 \x01(\rR\x10storeRetirements\x12\"\n" +
+	"\frecovery_key\x18\xb4B \x01(\fR\vrecoveryKey\x12\"\n" +
 	"\fleast_series\x18\xe0D \x01(\tR\vleastSeries\"7\n" +
 	"\vSerialRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +

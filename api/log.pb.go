@@ -138,6 +138,7 @@ type Command struct {
 	//	*Command_ChangeNode
 	//	*Command_CreateToken
 	//	*Command_SetLimits
+	//	*Command_SetRecoveryKey
 	//	*Command_SetAccess
 	//	*Command_Note
 	//	*Command_ChangeController
@@ -499,6 +500,15 @@ func (x *Command) GetSetLimits() *Limits {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_SetLimits); ok {
 			return x.SetLimits
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetRecoveryKey() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetRecoveryKey); ok {
+			return x.SetRecoveryKey
 		}
 	}
 	return nil
@@ -1099,6 +1109,11 @@ type Command_SetLimits struct {
 	SetLimits *Limits `protobuf:"bytes,16,opt,name=set_limits,json=setLimits,proto3,oneof"`
 }
 
+type Command_SetRecoveryKey struct {
+	// The public half.
+	SetRecoveryKey []byte `protobuf:"bytes,8500,opt,name=set_recovery_key,json=setRecoveryKey,proto3,oneof"`
+}
+
 type Command_SetAccess struct {
 	SetAccess *SetAccessRequest `protobuf:"bytes,18,opt,name=set_access,json=setAccess,proto3,oneof"`
 }
@@ -1382,6 +1397,8 @@ func (*Command_CreateToken) isCommand_Kind() {}
 
 func (*Command_SetLimits) isCommand_Kind() {}
 
+func (*Command_SetRecoveryKey) isCommand_Kind() {}
+
 func (*Command_SetAccess) isCommand_Kind() {}
 
 func (*Command_Note) isCommand_Kind() {}
@@ -1509,6 +1526,8 @@ func (*Command_KeepHome) isCommand_Kind() {}
 // A leader's first command.
 type BeginTerm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// With the founders: the recovery key that the fleet was created with.
+	RecoveryKey []byte `protobuf:"bytes,8500,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
 	// The election may have lost entries that a bare majority had committed without a witness.
 	LostEntries bool `protobuf:"varint,1,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	// With lost entries: the least serial from which versions and epochs continue.
@@ -1561,6 +1580,13 @@ func (x *BeginTerm) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BeginTerm.ProtoReflect.Descriptor instead.
 func (*BeginTerm) Descriptor() ([]byte, []int) {
 	return file_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BeginTerm) GetRecoveryKey() []byte {
+	if x != nil {
+		return x.RecoveryKey
+	}
+	return nil
 }
 
 func (x *BeginTerm) GetLostEntries() bool {
@@ -5905,7 +5931,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xef'\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x9c(\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -5947,7 +5973,8 @@ const file_log_proto_rawDesc = "" +
 	"changeNode\x128\n" +
 	"\fcreate_token\x18\x0f \x01(\v2\x13.fleetwave.v1.TokenH\x00R\vcreateToken\x125\n" +
 	"\n" +
-	"set_limits\x18\x10 \x01(\v2\x14.fleetwave.v1.LimitsH\x00R\tsetLimits\x12?\n" +
+	"set_limits\x18\x10 \x01(\v2\x14.fleetwave.v1.LimitsH\x00R\tsetLimits\x12+\n" +
+	"\x10set_recovery_key\x18\xb4B \x01(\fH\x00R\x0esetRecoveryKey\x12?\n" +
 	"\n" +
 	"set_access\x18\x12 \x01(\v2\x1e.fleetwave.v1.SetAccessRequestH\x00R\tsetAccess\x12\x14\n" +
 	"\x04note\x18\x11 \x01(\tH\x00R\x04note\x12T\n" +
@@ -6023,8 +6050,9 @@ const file_log_proto_rawDesc = "" +
 	"\x10name_old_release\x18\xb0\x01 \x01(\v2\x1c.fleetwave.v1.NameOldReleaseH\x00R\x0enameOldRelease\x12\x1e\n" +
 	"\tkeep_home\x18\xa5? \x01(\tH\x00R\bkeepHomeB\x06\n" +
 	"\x04kindB\x12\n" +
-	"\x10_if_file_version\"\xb3\x03\n" +
-	"\tBeginTerm\x12!\n" +
+	"\x10_if_file_version\"\xd7\x03\n" +
+	"\tBeginTerm\x12\"\n" +
+	"\frecovery_key\x18\xb4B \x01(\fR\vrecoveryKey\x12!\n" +
 	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
 	"\n" +
 	"min_serial\x18\x02 \x01(\x04R\tminSerial\x12.\n" +
@@ -6747,6 +6775,7 @@ func file_log_proto_init() {
 		(*Command_ChangeNode)(nil),
 		(*Command_CreateToken)(nil),
 		(*Command_SetLimits)(nil),
+		(*Command_SetRecoveryKey)(nil),
 		(*Command_SetAccess)(nil),
 		(*Command_Note)(nil),
 		(*Command_ChangeController)(nil),

@@ -128,6 +128,8 @@ const (
 	ControlRotateKeysProcedure = "/fleetwave.v1.Control/RotateKeys"
 	// ControlRetireKeysProcedure is the fully-qualified name of the Control's RetireKeys RPC.
 	ControlRetireKeysProcedure = "/fleetwave.v1.Control/RetireKeys"
+	// ControlSetRecoveryKeyProcedure is the fully-qualified name of the Control's SetRecoveryKey RPC.
+	ControlSetRecoveryKeyProcedure = "/fleetwave.v1.Control/SetRecoveryKey"
 	// ControlDescribeProcedure is the fully-qualified name of the Control's Describe RPC.
 	ControlDescribeProcedure = "/fleetwave.v1.Control/Describe"
 	// ControlOverruleProcedure is the fully-qualified name of the Control's Overrule RPC.
@@ -242,6 +244,8 @@ type ControlClient interface {
 	RotateKeys(context.Context, *api.KeysRequest) (*api.Done, error)
 	// Distrusts the former keys. Refused until every controller, relay and store has a certificate under the new ones.
 	RetireKeys(context.Context, *api.KeysRequest) (*api.Done, error)
+	// Replaces the key that a restore needs.
+	SetRecoveryKey(context.Context, *api.SetRecoveryKeyRequest) (*api.Done, error)
 	// Answered by the controller that is asked, with or without a majority.
 	Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error)
 	// Lets the controller that is asked vote without having been vouched for. It can lose confirmed decisions.
@@ -513,6 +517,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("RetireKeys")),
 			connect.WithClientOptions(opts...),
 		),
+		setRecoveryKey: connect.NewClient[api.SetRecoveryKeyRequest, api.Done](
+			httpClient,
+			baseURL+ControlSetRecoveryKeyProcedure,
+			connect.WithSchema(controlMethods.ByName("SetRecoveryKey")),
+			connect.WithClientOptions(opts...),
+		),
 		describe: connect.NewClient[api.DescribeRequest, api.DescribeResponse](
 			httpClient,
 			baseURL+ControlDescribeProcedure,
@@ -589,6 +599,7 @@ type controlClient struct {
 	backup           *connect.Client[api.BackupRequest, api.BackupPart]
 	rotateKeys       *connect.Client[api.KeysRequest, api.Done]
 	retireKeys       *connect.Client[api.KeysRequest, api.Done]
+	setRecoveryKey   *connect.Client[api.SetRecoveryKeyRequest, api.Done]
 	describe         *connect.Client[api.DescribeRequest, api.DescribeResponse]
 	overrule         *connect.Client[api.OverruleRequest, api.Done]
 	restore          *connect.Client[api.BackupPart, api.RestoreResponse]
@@ -961,6 +972,15 @@ func (c *controlClient) RetireKeys(ctx context.Context, req *api.KeysRequest) (*
 	return nil, err
 }
 
+// SetRecoveryKey calls fleetwave.v1.Control.SetRecoveryKey.
+func (c *controlClient) SetRecoveryKey(ctx context.Context, req *api.SetRecoveryKeyRequest) (*api.Done, error) {
+	response, err := c.setRecoveryKey.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Describe calls fleetwave.v1.Control.Describe.
 func (c *controlClient) Describe(ctx context.Context, req *api.DescribeRequest) (*api.DescribeResponse, error) {
 	response, err := c.describe.CallUnary(ctx, connect.NewRequest(req))
@@ -1071,6 +1091,8 @@ type ControlHandler interface {
 	RotateKeys(context.Context, *api.KeysRequest) (*api.Done, error)
 	// Distrusts the former keys. Refused until every controller, relay and store has a certificate under the new ones.
 	RetireKeys(context.Context, *api.KeysRequest) (*api.Done, error)
+	// Replaces the key that a restore needs.
+	SetRecoveryKey(context.Context, *api.SetRecoveryKeyRequest) (*api.Done, error)
 	// Answered by the controller that is asked, with or without a majority.
 	Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error)
 	// Lets the controller that is asked vote without having been vouched for. It can lose confirmed decisions.
@@ -1338,6 +1360,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("RetireKeys")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlSetRecoveryKeyHandler := connect.NewUnaryHandlerSimple(
+		ControlSetRecoveryKeyProcedure,
+		svc.SetRecoveryKey,
+		connect.WithSchema(controlMethods.ByName("SetRecoveryKey")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlDescribeHandler := connect.NewUnaryHandlerSimple(
 		ControlDescribeProcedure,
 		svc.Describe,
@@ -1452,6 +1480,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlRotateKeysHandler.ServeHTTP(w, r)
 		case ControlRetireKeysProcedure:
 			controlRetireKeysHandler.ServeHTTP(w, r)
+		case ControlSetRecoveryKeyProcedure:
+			controlSetRecoveryKeyHandler.ServeHTTP(w, r)
 		case ControlDescribeProcedure:
 			controlDescribeHandler.ServeHTTP(w, r)
 		case ControlOverruleProcedure:
@@ -1633,6 +1663,10 @@ func (UnimplementedControlHandler) RotateKeys(context.Context, *api.KeysRequest)
 
 func (UnimplementedControlHandler) RetireKeys(context.Context, *api.KeysRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.RetireKeys is not implemented"))
+}
+
+func (UnimplementedControlHandler) SetRecoveryKey(context.Context, *api.SetRecoveryKeyRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.SetRecoveryKey is not implemented"))
 }
 
 func (UnimplementedControlHandler) Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error) {

@@ -87,6 +87,18 @@ func CheckScope(role api.Role, services []string) error {
 	return errors.Join(problems...)
 }
 
+// defaultRecheck is how long a person keeps their roles after the identity provider has last vouched for them.
+const defaultRecheck = 5 * time.Minute
+
+// Recheck returns how often a provider's sessions must be renewed, or false if they need not be. A CI job has nothing to renew one with.
+func Recheck(p *api.Provider) (time.Duration, bool) {
+	every := defaultRecheck
+	if p.RecheckMs != 0 {
+		every = Millis(p.RecheckMs)
+	}
+	return every, p.ClientId != "" && every < Millis(p.SessionMs)
+}
+
 // FillAccessDefaults fills in what an access file may leave out.
 func FillAccessDefaults(access *api.Access) {
 	for _, p := range access.Providers {
@@ -148,6 +160,10 @@ func CheckProvider(access *api.Access, index int) error {
 		return errors.New("give client_id for a provider of people, or audience for one of CI jobs")
 	case p.Ca != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(p.Ca)):
 		return errors.New("ca must be the certificates themselves, in PEM, and not the name of a file")
+	case p.RecheckMs != 0 && p.ClientId == "":
+		return errors.New("recheck needs a client_id, since a CI job's session cannot be renewed")
+	case p.RecheckMs != 0 && (p.RecheckMs < 2000 || p.RecheckMs > maxSession.Milliseconds()):
+		return fmt.Errorf("recheck must be from 2s to %v", maxSession)
 	case p.SessionMs < 1000 || Millis(p.SessionMs) > maxSession:
 		return fmt.Errorf("session must be from 1s to %v", maxSession)
 	case slices.ContainsFunc(access.Providers[:index], clashes):

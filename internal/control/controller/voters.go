@@ -80,12 +80,20 @@ func (control) Backup(ctx context.Context, _ *api.BackupRequest, out *connect.Se
 	return nil
 }
 
+func (control) SetRecoveryKey(ctx context.Context, req *api.SetRecoveryKeyRequest) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Kind: &api.Command_SetRecoveryKey{SetRecoveryKey: req.PublicKey}})
+}
+
 func (c control) Restore(ctx context.Context, in *connect.ClientStream[api.BackupPart]) (*api.RestoreResponse, error) {
 	var backup []byte
 	var reason string
 	var storesDown []string
+	var signature []byte
 	for in.Receive() {
 		reason = cmp.Or(reason, in.Msg().Reason)
+		if signature == nil {
+			signature = in.Msg().RecoverySignature
+		}
 		if backup == nil {
 			storesDown = append(storesDown, in.Msg().StoresDown...)
 		}
@@ -100,6 +108,9 @@ func (c control) Restore(ctx context.Context, in *connect.ClientStream[api.Backu
 	}
 	if err := c.awaitGreetings(ctx); err != nil {
 		return nil, wire.Refusal(connect.CodeUnauthenticated, err)
+	}
+	if err := c.Identity.CheckRestore(caller(ctx), signature); err != nil {
+		return nil, wire.Refusal(connect.CodePermissionDenied, err)
 	}
 	what := "restored a backup on " + c.Identity.Node().Name
 	if backup == nil {

@@ -33,7 +33,7 @@ func (s *State) recoverMemberList(newer *api.MemberList) {
 			s.putNode(proto.CloneOf(n))
 		}
 	}
-	s.reissueMemberList(func(r *api.MemberList) { r.Limits, r.Keys = newer.Limits, newer.Keys })
+	s.reissueMemberList(func(r *api.MemberList) { r.Limits, r.Keys, r.RecoveryKey = newer.Limits, newer.Keys, newer.RecoveryKey })
 	s.mergeMemberList(newer)
 }
 

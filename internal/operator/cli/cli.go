@@ -210,6 +210,9 @@ func (a *app) connected(run action) action {
 		var refresh sync.WaitGroup
 		defer refresh.Wait()
 		refresh.Go(func() { bestEffort(ctx, a.refreshCredentials) })
+		running, stop := context.WithCancel(ctx)
+		defer stop()
+		refresh.Go(func() { _ = client.KeepSessionRenewed(running, a.id, nil, a.client.Close) }) // The command's next call says what is wrong.
 		return run(ctx, args)
 	}
 }
@@ -240,6 +243,9 @@ func (a *app) connect() error {
 	}
 	a.client = client.New(a.id)
 	if err := a.id.CheckSession(a.id.Certificate().Leaf); err != nil {
+		return err
+	}
+	if err := a.renewSessionIfDue(); err != nil {
 		return err
 	}
 	if a.id.Expired() {

@@ -30,11 +30,15 @@ func (a *app) keysCommand() *cobra.Command {
 		}))
 	}
 	step("rotate", "Start using new keys; the previous ones stay trusted until they are retired", (*client.Client).RotateKeys)
+	c.AddCommand(a.recoveryKeyCommand())
 	step("retire", "Stop trusting the previous keys", (*client.Client).RetireKeys)
 	return c
 }
 
 func (a *app) showKeys() error {
+	if list := a.id.MemberList(); len(list.GetRecoveryKey()) == 0 {
+		a.notef("The fleet has no recovery key, so an admin who has been revoked could order a restore: run `fleetwave keys recovery FILE`.")
+	}
 	k := a.id.MemberList().GetKeys()
 	keys := &api.Keys{Generation: k.GetGeneration(), OldestTrusted: k.GetOldestTrusted(), Rotated: k.GetRotated()}
 	switch {

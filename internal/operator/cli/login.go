@@ -16,6 +16,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/oidc"
@@ -74,6 +75,10 @@ func (l *login) run(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
+	if _, expires := identity.VouchedUntil(id.Node()); expires && !id.Renewable() {
+		l.notef("This sign-in brought no refresh token, so it cannot be renewed. An admin can allow those at the provider, " +
+			"or lengthen `recheck` in the access file.")
+	}
 	return l.showf(id.Node(), "%s %s", describeOperator(id), where)
 }
 
@@ -129,33 +134,33 @@ func (l *login) signIn(ctx context.Context, previous *identity.Identity) (*ident
 
 	anonymous := client.NewAnonymous(address)
 	defer anonymous.Close()
-	idToken, err := l.idToken(ctx, anonymous)
+	tokens, err := l.tokens(ctx, anonymous)
 	if err != nil {
 		return nil, err
 	}
-	id, err := anonymous.StartSession(ctx, strings.TrimSpace(idToken))
+	id, err := anonymous.StartRenewableSession(ctx, strings.TrimSpace(tokens.ID), tokens.Refresh)
 	if client.Refused(err) {
 		return nil, refusedError(err)
 	}
 	return id, err
 }
 
-func (l *login) idToken(ctx context.Context, anonymous *client.Anonymous) (string, error) {
+func (l *login) tokens(ctx context.Context, anonymous *client.Anonymous) (oidc.Tokens, error) {
 	if l.idTokenFile != "" {
 		text, err := os.ReadFile(l.idTokenFile)
-		return string(text), err
+		return oidc.Tokens{ID: string(text)}, err
 	}
 	if text := os.Getenv(idTokenEnv); text != "" {
-		return text, nil
+		return oidc.Tokens{ID: text}, nil
 	}
 
 	list, err := anonymous.ListProviders(ctx, &api.ListProvidersRequest{})
 	if err != nil {
-		return "", err
+		return oidc.Tokens{}, err
 	}
 	i := slices.IndexFunc(list.Providers, func(p *api.Provider) bool { return p.ClientId != "" && cmp.Or(l.provider, p.Name) == p.Name })
 	if i < 0 {
-		return "", errors.New("the fleet has no such identity provider for people: an admin can add one with `fleetwave access apply`")
+		return oidc.Tokens{}, errors.New("the fleet has no such identity provider for people: an admin can add one with `fleetwave access apply`")
 	}
 	browser := findBrowser()
 	if l.device || browser == "" {
@@ -167,6 +172,21 @@ func (l *login) idToken(ctx context.Context, anonymous *client.Anonymous) (strin
 		l.notef("Sign in in your browser. If none opens, visit this link, or use --device:\n  %s", link)
 		go exec.Command(browser, link).Run()
 	})
+}
+
+// renewalMargin is the least time for which a command's session should be good as it starts.
+const renewalMargin = 30 * time.Second
+
+// renewSessionIfDue comes before a command. If the provider or the leader is away, a session is still good for the time that it has left.
+func (a *app) renewSessionIfDue() error {
+	if until, expires := identity.VouchedUntil(a.id.Node()); !expires || until.Sub(clock.Wall()) > renewalMargin {
+		return nil
+	}
+	err := client.RenewSession(context.Background(), a.id, nil)
+	if errors.Is(err, identity.ErrSignedOut) || identity.CheckVouched(a.id.Node()) != nil {
+		return err
+	}
+	return nil
 }
 
 // findBrowser returns a program that opens a link, or nothing on a machine without a desktop.
@@ -185,7 +205,11 @@ func describeOperator(id *identity.Identity) string {
 		text = fmt.Sprintf("%s has the role %s", n.Name, fleet.DescribeRights(n))
 	}
 	if n.Session != nil {
-		text += ", until " + id.Expires().Local().Format(time.DateTime)
+		ends := id.Expires()
+		if until, expires := identity.VouchedUntil(n); expires && !id.Renewable() {
+			ends = until
+		}
+		text += ", until " + ends.Local().Format(time.DateTime)
 	}
 	return text + "."
 }

@@ -66,9 +66,9 @@ func backupTarget(path string) (string, error) {
 
 func (a *app) restoreCommand() *cobra.Command {
 	var (
-		reason, file string
-		accepted     bool
-		storesDown   []string
+		reason, file, keyFile string
+		accepted              bool
+		storesDown            []string
 	)
 	c := command("restore CONTROLLER", "Restart the cluster from one controller, after the majority is permanently lost",
 		a.connected(func(ctx context.Context, args []string) error {
@@ -89,8 +89,13 @@ func (a *app) restoreCommand() *cobra.Command {
 					"in the log of %s.\n"+
 					"If the controllers that do not answer are gone for good, add --accept-data-loss", args[0])
 			}
+			signature, err := a.allowRestore(keyFile)
+			if err != nil {
+				return err
+			}
 			a.givesOrder = true
-			restored, err := sendBackup(ctx, a.inEmergency(ctx, controller), &api.BackupPart{Reason: reason, StoresDown: storesDown}, backup)
+			first := &api.BackupPart{Reason: reason, StoresDown: storesDown, RecoverySignature: signature}
+			restored, err := sendBackup(ctx, a.inEmergency(ctx, controller), first, backup)
 			if err != nil {
 				return recoveryError(err, "`fleetwave controllers` shows whether there is a leader")
 			}
@@ -103,6 +108,7 @@ func (a *app) restoreCommand() *cobra.Command {
 		}))
 	reasonFlag(c, &reason)
 	c.Flags().StringVar(&file, "backup", "", "a `file` from fleetwave backup; without one, the controller's own log is used")
+	c.Flags().StringVar(&keyFile, "recovery-key", "", "the `file` with the fleet's recovery key (or $"+recoveryKeyEnv+")")
 	c.Flags().StringSliceVar(&storesDown, "stores-down", nil, "the `names` of stores that do not answer, and that you know not to be running")
 	c.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead, although confirmed decisions may be lost")
 	return required(c, "reason")

@@ -35,12 +35,14 @@ func (a *app) fleetCommand() *cobra.Command {
 			a.notef("Warning: this fleet has %s. Three survive the loss of one, and five the loss of two.",
 				count(n, "controller"))
 		}
-		return a.show(map[string]any{"folders": folders}, func() {
+		recoveryKey := filepath.Join(dir, identity.RecoveryKeyFile)
+		return a.show(map[string]any{"folders": folders, "recovery_key": recoveryKey}, func() {
 			a.printf("Created a fleet. Whoever has one of these folders can run code on all its hosts.\n")
 			a.printf("Move each controller's folder to its machine, and start it there:")
 			for _, c := range controllers {
 				a.printf("  fleetwave controller --identity %s --data DATA   # at %s", folders[c.Name], c.Address)
 			}
+			a.printf("Move %s offline. Only `fleetwave restore` needs it.", recoveryKey)
 			a.printf("Keep the admin's folder for yourself:\n  fleetwave context add NAME %s", folders[identity.FirstAdmin])
 		})
 	})

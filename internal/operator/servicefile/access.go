@@ -80,6 +80,8 @@ func providerFields(p *api.Provider) fields {
 		"groups_claim": text(&p.GroupsClaim),
 		// How long a sign-in lasts; `24h` at most. Default: `10h`, or `1h` without a `client_id`.
 		"session": positiveMillis(&p.SessionMs),
+		// How often the provider is asked about a person, with a refresh token. If it gives none, make this as long as `session`. Default: `5m`.
+		"recheck": positiveMillis(&p.RecheckMs),
 		// The root certificates of its server, in PEM. Default: the system's.
 		"ca": text(&p.Ca),
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
@@ -36,6 +37,35 @@ func newSession(id, reader *identity.Identity) *session {
 	s := &session{id: id, client: client.New(id), reads: client.New(reader), readerID: reader}
 	s.alive, s.end = context.WithDeadline(context.Background(), id.Expires())
 	return s
+}
+
+// keepRenewed ends the session once its identity provider no longer vouches for it, or gives it other rights than its audience has.
+func (s *session) keepRenewed() {
+	until, expires := identity.VouchedUntil(s.id.Node())
+	if !expires {
+		return
+	}
+	defer s.end()
+	rights := audienceKey(s.id.Node())
+	overdue := time.AfterFunc(until.Sub(clock.Wall()), s.end) // Shared answers must not outlast that, even if the provider is down.
+	defer overdue.Stop()
+	_ = client.KeepSessionRenewed(s.alive, s.id, s.readerID, func() {
+		if s.hangUp(); audienceKey(s.id.Node()) != rights {
+			s.end()
+			return
+		}
+		until, _ := identity.VouchedUntil(s.id.Node())
+		overdue.Reset(until.Sub(clock.Wall()))
+		s.audience.admit(s)
+	})
+}
+
+// goodUntil is when the fleet will stop taking the session's reads, unless it is renewed.
+func (s *session) goodUntil() time.Time {
+	if until, expires := identity.VouchedUntil(s.readerID.Node()); expires && until.Before(s.id.Expires()) {
+		return until
+	}
+	return s.id.Expires()
 }
 
 func (s *session) hangUp() {
@@ -72,7 +102,7 @@ func audienceKey(n *api.Node) string {
 // depends on what is being looked at, and not on how many people are looking.
 type audience struct {
 	mu sync.Mutex
-	// longest is the session whose certificate expires last. Shared calls are made with it.
+	// longest is the session whose certificate is good for longest. Shared calls are made with it.
 	longest *session
 	answers map[string]func() answer // the reads that are under way or fresh, by path and request
 	feeds   map[string]*feed         // by service, and "" for all services
@@ -85,7 +115,7 @@ func newAudience(first *session) *audience {
 func (a *audience) admit(s *session) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if s.id.Expires().After(a.longest.id.Expires()) {
+	if s.goodUntil().After(a.longest.goodUntil()) {
 		a.longest.reads.Close()
 		a.longest = s
 	}

@@ -179,7 +179,7 @@ func (g *gate) count(kind requestKind, change int) int {
 func (g *gate) keep(s *session) (cookie string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	maps.DeleteFunc(g.audiences, func(_ string, a *audience) bool { return time.Now().After(a.reader().id.Expires()) })
+	maps.DeleteFunc(g.audiences, func(_ string, a *audience) bool { return time.Now().After(a.reader().goodUntil()) })
 	key := audienceKey(s.id.Node())
 	if g.audiences[key] == nil {
 		g.audiences[key] = newAudience(s)

@@ -114,12 +114,12 @@ func (g *gate) finishSignIn(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	var id, reader *identity.Identity
-	idToken, err := g.idTokenFor(r)
+	tokens, err := g.tokensFor(r)
 	if err == nil {
-		id, err = g.fleet.StartSession(r.Context(), idToken)
+		id, err = g.fleet.StartRenewableSession(r.Context(), tokens.ID, tokens.Refresh)
 	}
 	if err == nil {
-		reader, err = g.fleet.StartSession(r.Context(), idToken)
+		reader, err = g.fleet.StartSession(r.Context(), tokens.ID)
 	}
 	if err == nil && audienceKey(reader.Node()) != audienceKey(id.Node()) {
 		err = errors.New("the fleet's access changed meanwhile")
@@ -130,23 +130,25 @@ func (g *gate) finishSignIn(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	g.Log.Info("signed in", "name", id.Node().Name, "until", id.Expires())
-	http.SetCookie(w, g.cookie("session", g.keep(newSession(id, reader))))
+	s := newSession(id, reader)
+	http.SetCookie(w, g.cookie("session", g.keep(s)))
+	go s.keepRenewed()
 	http.Redirect(w, r, link(place), http.StatusSeeOther)
 }
 
-// idTokenFor exchanges the code with which a browser has come back. The provider accepts each code only once.
-func (g *gate) idTokenFor(r *http.Request) (string, error) {
+// tokensFor exchanges the code with which a browser has come back. The provider accepts each code only once.
+func (g *gate) tokensFor(r *http.Request) (oidc.Tokens, error) {
 	own, leave := g.lineOf(r.RemoteAddr)
 	defer leave()
 	for _, places := range []chan struct{}{own, g.finishing} {
 		if !wait.Send(r.Context(), places, struct{}{}) {
-			return "", r.Context().Err()
+			return oidc.Tokens{}, r.Context().Err()
 		}
 		defer func() { <-places }()
 	}
 	site, err := g.currentSite(r.Context())
 	if err != nil {
-		return "", err
+		return oidc.Tokens{}, err
 	}
 	return site.Flow(r.URL.Query().Get("state"), g.key).Finish(r.Context(), r.URL.Query())
 }

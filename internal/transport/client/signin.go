@@ -35,8 +35,15 @@ func NewAnonymous(token identity.Token) *Anonymous {
 
 // StartSession exchanges an ID token for a short-lived identity, which lives in memory until it is saved.
 func (a *Anonymous) StartSession(ctx context.Context, idToken string) (*identity.Identity, error) {
+	return a.StartRenewableSession(ctx, idToken, "")
+}
+
+// StartRenewableSession is StartSession for an ID token that has come with a refresh token.
+func (a *Anonymous) StartRenewableSession(ctx context.Context, idToken, refreshToken string) (*identity.Identity, error) {
 	key := identity.NewKey()
-	credentials, err := a.SignIn(ctx, identity.NewSignInRequest(idToken, key))
+	request := identity.NewSignInRequest(idToken, key)
+	request.RefreshToken = refreshToken
+	credentials, err := a.SignIn(ctx, request)
 	if err != nil && len(idToken) > fleet.MaxSmallRequestBytes && connect.CodeOf(err) == connect.CodeResourceExhausted {
 		return nil, fmt.Errorf("%w: the ID token has %d bytes, so have the provider put fewer groups in it", err, len(idToken))
 	} else if err != nil {

@@ -23,6 +23,7 @@ const (
 	scopePrefix = "scope."
 	// sessionField marks a certificate that comes from a sign-in, and holds Session.SignOuts.
 	sessionField   = "session"
+	vouchedField   = "vouched"
 	keySerialField = "key"
 	labelsField    = "labelled"
 )
@@ -54,6 +55,9 @@ func describe(n *api.Node) *url.URL {
 	}
 	if n.Session != nil {
 		query.Set(sessionField, strconv.FormatUint(uint64(n.Session.SignOuts), 10))
+	}
+	if until := n.Session.GetVouchedUntilUnixS(); until != 0 {
+		query.Set(vouchedField, strconv.FormatInt(until, 10))
 	}
 	return &url.URL{Scheme: uriScheme, Opaque: fleet.RoleName(n.Role), RawQuery: query.Encode()}
 }
@@ -132,5 +136,6 @@ func sessionOf(cert *x509.Certificate) *api.Session {
 	if err != nil {
 		return nil
 	}
-	return &api.Session{SignOuts: uint32(signOuts)}
+	vouchedUntil, _ := strconv.ParseInt(cert.URIs[0].Query().Get(vouchedField), 10, 64) // It is zero if it is absent.
+	return &api.Session{SignOuts: uint32(signOuts), VouchedUntilUnixS: vouchedUntil}
 }

@@ -10,13 +10,14 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
 // FirstAdmin is the name, and the folder, of the operator that a fleet is created with.
 const FirstAdmin = "admin"
 
 // CreateFleet makes a new authority, and under dir a folder of credentials for each controller and for the first
-// admin. Each has a member list, of version 0, that lists the controllers.
+// admin. Each has a member list, of version 0, that lists the controllers. The recovery key is saved beside them.
 func CreateFleet(dir string, controllers []*api.Node) error {
 	if len(controllers) == 0 {
 		return errors.New("a fleet needs controllers: three or five, or one to try things out")
@@ -50,6 +51,13 @@ func CreateFleet(dir string, controllers []*api.Node) error {
 			return err
 		}
 		memberList.Servers = append(memberList.Servers, members[c.Name].Node())
+	}
+	err := atomicfile.MkdirAll(dir, 0o700)
+	if err == nil {
+		memberList.RecoveryKey, err = NewRecoveryKey(filepath.Join(dir, RecoveryKeyFile))
+	}
+	if err != nil {
+		return err
 	}
 	signed := authority.Sign(memberList)
 	for name, id := range members {

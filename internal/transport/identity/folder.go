@@ -35,6 +35,8 @@ const (
 	memberListBlock  = "FLEETWAVE MEMBER LIST"
 	retiredBlock     = "FLEETWAVE RETIRED ROOT" // which curl passes over
 	formerBlock      = "FLEETWAVE FORMER KEYS"
+	recoveryKeyBlock = "FLEETWAVE RECOVERY KEY"
+	renewalBlock     = "FLEETWAVE SESSION RENEWAL"
 	secretBlock      = "FLEETWAVE SECRET"
 )
 
@@ -63,6 +65,7 @@ func load(dir string) (*Identity, error) {
 	c := &api.Credentials{
 		Certificate: r.block(CertificateFile, certificateBlock),
 		ProofKey:    slices.Concat(r.blocks(CertificateFile, proofKeyBlock)...),
+		Renewal:     slices.Concat(r.blocks(CertificateFile, renewalBlock)...),
 		MemberList:  &api.Signed{},
 	}
 	r.note(memberListFile, proto.Unmarshal(r.block(memberListFile, memberListBlock), c.MemberList))
@@ -140,7 +143,7 @@ func (id *Identity) saveRoots() error {
 }
 
 func (id *Identity) saveHolder(h *holder) error {
-	if id.dir == "" {
+	if id.dir == "" || h.node.Session != nil && !id.folderHasItsKey() {
 		return nil
 	}
 	if h.node.Generation > 0 {
@@ -152,6 +155,9 @@ func (id *Identity) saveHolder(h *holder) error {
 	blocks := []*pem.Block{{Type: certificateBlock, Bytes: h.chain.Certificate[0]}}
 	if len(h.proofKey) > 0 {
 		blocks = append(blocks, &pem.Block{Type: proofKeyBlock, Bytes: h.proofKey})
+	}
+	if len(h.renewal) > 0 {
+		blocks = append(blocks, &pem.Block{Type: renewalBlock, Bytes: h.renewal})
 	}
 	return writePEM(id.dir, CertificateFile, blocks...)
 }

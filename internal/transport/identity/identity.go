@@ -6,6 +6,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -51,6 +52,7 @@ type holder struct {
 	chain    *tls.Certificate
 	expires  time.Time
 	proofKey []byte
+	renewal  []byte
 }
 
 // New returns an identity that lives in memory only. The roots are oldest first.
@@ -128,7 +130,7 @@ func (id *Identity) AdoptCredentials(c *api.Credentials) error {
 	if !id.key.Public().(ed25519.PublicKey).Equal(cert.PublicKey) {
 		return fmt.Errorf("the certificate of %s is for another key", node.Name)
 	}
-	h := &holder{node: node, expires: cert.NotAfter, proofKey: c.ProofKey}
+	h := &holder{node: node, expires: cert.NotAfter, proofKey: c.ProofKey, renewal: c.Renewal}
 	h.chain = &tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: id.key, Leaf: cert}
 	// Servers send the roots with their certificate. A node that enrols knows the root only by its fingerprint, and one
 	// that has been away may not know the newest.
@@ -168,7 +170,7 @@ func (id *Identity) StillGood(cert *x509.Certificate) error {
 	if id.Revokes(holder) {
 		return fmt.Errorf("the key of %s is %w: it must enrol again, with a new token", cert.Subject.CommonName, ErrRevoked)
 	}
-	if err := id.CheckSession(cert); err != nil {
+	if err := cmp.Or(id.CheckSession(cert), CheckVouched(holder)); err != nil {
 		return err
 	}
 	if err := inDate(cert, id.today()); err != nil && !id.worksWith(holder) {

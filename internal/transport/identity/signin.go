@@ -26,7 +26,10 @@ func NewSignInRequest(idToken string, key ed25519.PrivateKey) *api.SignInRequest
 
 // SignedByItsKey reports whether the request is from the holder of the key that it names.
 func SignedByItsKey(r *api.SignInRequest) bool {
-	return len(r.PublicKey) == ed25519.PublicKeySize && ed25519.Verify(r.PublicKey, signInText(r.IdToken), r.Signature)
+	signed := func(key, signature []byte) bool {
+		return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, signInText(r.IdToken+string(r.Renewal)), signature)
+	}
+	return signed(r.PublicKey, r.Signature) && (len(r.SecondKey) == 0 || signed(r.SecondKey, r.SecondSignature))
 }
 
 func signInText(idToken string) []byte { return []byte("fleetwave sign-in\x00" + idToken) }

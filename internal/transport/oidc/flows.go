@@ -12,12 +12,16 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 
 	gooidc "github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
 
 	"github.com/fleetwave/fleetwave/api"
 )
+
+// Tokens are what a sign-in yields. Refresh is empty if the provider gave none.
+type Tokens struct{ ID, Refresh string }
 
 // A Flow is one person's sign-in through a browser: the authorisation code flow with PKCE, for a client with no secret.
 type Flow struct {
@@ -52,48 +56,48 @@ func (s *Site) Flow(state string, key []byte) *Flow {
 	}
 	f := &Flow{State: state, provider: s.provider, redirectURL: s.redirectURL, codeVerifier: derive("verifier"), nonce: derive("nonce")}
 	f.Link = clientConfig(s.provider, s.found, s.redirectURL).AuthCodeURL(state,
-		oauth2.S256ChallengeOption(f.codeVerifier), gooidc.Nonce(f.nonce))
+		append(refreshOptions(s.provider, s.found), oauth2.S256ChallengeOption(f.codeVerifier), gooidc.Nonce(f.nonce))...)
 	return f
 }
 
-// Finish takes the query with which the browser came back, and returns the person's ID token.
-func (f *Flow) Finish(ctx context.Context, query url.Values) (string, error) {
+// Finish takes the query with which the browser came back, and returns the person's tokens.
+func (f *Flow) Finish(ctx context.Context, query url.Values) (Tokens, error) {
 	if query.Get("state") != f.State {
-		return "", errors.New("this answer belongs to another sign-in: start again")
+		return Tokens{}, errors.New("this answer belongs to another sign-in: start again")
 	}
 	if query.Has("error") {
-		return "", fmt.Errorf("%s refused the sign-in: %.300s", f.provider.Name, cmp.Or(query.Get("error_description"), query.Get("error")))
+		return Tokens{}, fmt.Errorf("%s refused the sign-in: %.300s", f.provider.Name, cmp.Or(query.Get("error_description"), query.Get("error")))
 	}
 	found, ctx, err := discover(ctx, f.provider)
 	if err != nil {
-		return "", err
+		return Tokens{}, err
 	}
 	config := clientConfig(f.provider, found, f.redirectURL)
-	idToken, err := idTokenIn(config.Exchange(ctx, query.Get("code"), oauth2.VerifierOption(f.codeVerifier)))
+	tokens, err := tokensIn(config.Exchange(ctx, query.Get("code"), oauth2.VerifierOption(f.codeVerifier)))
 	if err != nil {
-		return "", err
+		return Tokens{}, err
 	}
 	// The leader verifies the token again, but only this process knows the nonce.
-	token, err := found.Verifier(&gooidc.Config{ClientID: f.provider.ClientId}).Verify(ctx, idToken)
+	token, err := found.Verifier(&gooidc.Config{ClientID: f.provider.ClientId}).Verify(ctx, tokens.ID)
 	if err != nil {
-		return "", explain(f.provider, err)
+		return Tokens{}, explain(f.provider, err)
 	}
 	if token.Nonce != f.nonce {
-		return "", errors.New("the ID token was issued for another sign-in: start again")
+		return Tokens{}, errors.New("the ID token was issued for another sign-in: start again")
 	}
-	return idToken, nil
+	return tokens, nil
 }
 
 // ByBrowser signs in through a browser on this machine, which returns to a port on loopback. It passes open the link to visit.
-func ByBrowser(ctx context.Context, provider *api.Provider, open func(link string)) (string, error) {
+func ByBrowser(ctx context.Context, provider *api.Provider, open func(link string)) (Tokens, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return "", err
+		return Tokens{}, err
 	}
 	defer listener.Close()
 	site, err := NewSite(ctx, provider, "http://"+listener.Addr().String()+"/callback")
 	if err != nil {
-		return "", err
+		return Tokens{}, err
 	}
 	flow := site.Flow(rand.Text(), []byte(rand.Text()))
 
@@ -115,42 +119,46 @@ func ByBrowser(ctx context.Context, provider *api.Provider, open func(link strin
 	case query := <-answers:
 		return flow.Finish(ctx, query)
 	case <-ctx.Done():
-		return "", ctx.Err()
+		return Tokens{}, ctx.Err()
 	}
 }
 
 // ByDeviceCode signs in where there is no browser. It passes show a link and a code to enter there, on any other device.
-func ByDeviceCode(ctx context.Context, provider *api.Provider, show func(link, code string)) (string, error) {
+func ByDeviceCode(ctx context.Context, provider *api.Provider, show func(link, code string)) (Tokens, error) {
 	found, ctx, err := discover(ctx, provider)
 	if err != nil {
-		return "", err
+		return Tokens{}, err
 	}
 	config := clientConfig(provider, found, "")
 	if config.Endpoint.DeviceAuthURL == "" {
-		return "", fmt.Errorf("%s does not offer device codes: sign in on a machine that has a browser", provider.Name)
+		return Tokens{}, fmt.Errorf("%s does not offer device codes: sign in on a machine that has a browser", provider.Name)
 	}
 	// Some providers demand PKCE of device codes too. The others must ignore parameters that they do not know.
 	verifier := oauth2.GenerateVerifier()
 	device, err := config.DeviceAuth(ctx, oauth2.S256ChallengeOption(verifier))
 	if err != nil {
-		return "", fmt.Errorf("asking %s for a device code: %w", provider.Name, err)
+		return Tokens{}, fmt.Errorf("asking %s for a device code: %w", provider.Name, err)
 	}
 	show(cmp.Or(device.VerificationURIComplete, device.VerificationURI), device.UserCode)
-	return idTokenIn(config.DeviceAccessToken(ctx, device, oauth2.VerifierOption(verifier)))
+	return tokensIn(config.DeviceAccessToken(ctx, device, oauth2.VerifierOption(verifier)))
 }
 
 func clientConfig(provider *api.Provider, found *gooidc.Provider, redirectURL string) *oauth2.Config {
 	endpoint := found.Endpoint()
 	endpoint.AuthStyle = oauth2.AuthStyleInParams
-	return &oauth2.Config{ClientID: provider.ClientId, Endpoint: endpoint, RedirectURL: redirectURL, Scopes: provider.Scopes}
+	scopes := provider.Scopes
+	if addsOfflineAccess(provider, found) {
+		scopes = append(slices.Clip(scopes), gooidc.ScopeOfflineAccess)
+	}
+	return &oauth2.Config{ClientID: provider.ClientId, Endpoint: endpoint, RedirectURL: redirectURL, Scopes: scopes}
 }
 
-func idTokenIn(answer *oauth2.Token, err error) (string, error) {
+func tokensIn(answer *oauth2.Token, err error) (Tokens, error) {
 	if err != nil {
-		return "", fmt.Errorf("the identity provider gave no token: %w", err)
+		return Tokens{}, fmt.Errorf("the identity provider gave no token: %w", err)
 	}
 	if idToken, ok := answer.Extra("id_token").(string); ok {
-		return idToken, nil
+		return Tokens{ID: idToken, Refresh: answer.RefreshToken}, nil
 	}
-	return "", errors.New("the identity provider gave no ID token: its scopes must include openid")
+	return Tokens{}, errors.New("the identity provider gave no ID token: its scopes must include openid")
 }

@@ -1,6 +1,6 @@
 // Package oidc speaks OpenID Connect to identity providers. The command line and the dashboard use it to get a person's
 // ID token, and the leader to verify one. Nothing else in Fleetwave depends on a provider, so one that is down stops only
-// new sign-ins.
+// sign-ins and their renewals.
 package oidc
 
 import (
@@ -198,7 +198,7 @@ func discover(ctx context.Context, provider *api.Provider) (*gooidc.Provider, co
 }
 
 func providerDown(provider *api.Provider, cause error) error {
-	return fmt.Errorf("%w (%s: %.300v); rollouts, sessions and key files are not affected", ErrProviderDown, provider.Name, cause)
+	return fmt.Errorf("%w (%s: %.300v); rollouts and key files are not affected", ErrProviderDown, provider.Name, cause)
 }
 
 // explain turns the library's reason for rejecting a token into advice.

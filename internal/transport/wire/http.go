@@ -18,6 +18,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
@@ -203,6 +204,9 @@ func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	r = r.WithContext(ctx)
+	if member.GetSession() != nil {
+		r.Body = vouchedBody{r.Body, member}
+	}
 	if limit := quotaOf(member).requestBytes; limit > 0 {
 		r.Body = http.MaxBytesReader(w, r.Body, limit)
 	}
@@ -211,6 +215,20 @@ func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if quotaOf(member).requestBytes == 0 || awaitBody(w, r, new(bytes.Buffer)) {
 		g.next.ServeHTTP(w, r)
 	}
+}
+
+// A vouchedBody keeps a session from beginning a call, and holding its body back until after the session should have been renewed.
+type vouchedBody struct {
+	io.ReadCloser
+	caller *api.Node
+}
+
+func (b vouchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if until, expires := identity.VouchedUntil(b.caller); expires && clock.Wall().After(until.Add(sessionGrace)) {
+		return 0, identity.CheckVouched(b.caller)
+	}
+	return n, err
 }
 
 // awaitBody reads a request's whole body into a buffer, or refuses the call. Otherwise a controller would pass an unfinished call on

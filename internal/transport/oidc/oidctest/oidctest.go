@@ -119,5 +119,5 @@ func (p *Provider) IDToken(client, user string) string {
 	if err != nil {
 		p.t.Error(err)
 	}
-	return token
+	return token.ID
 }
