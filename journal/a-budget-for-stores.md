@@ -19,7 +19,10 @@ Builds that builders can make again go first. A commit whose build is needed lat
 Uploaded builds go only when stores have been short for a minute, refuse builds, and leave fewer than two regions working. Each is then in the audit record.
 
 Forgetting alone would be too slow. A store deletes a build 30 s after it was last listed, and the test's commits bring 110 MB to a disk of 90 MB in that time.
-So while room is short, builders skip spare commits, and a frozen service builds only its newest, every 15 s at most. It must build that, since it may be the fix.
+So while room is short, builders take spare commits seldom, and a frozen service builds only its newest, every 15 s at most. It must build that, since it may be the fix.
+
+The first version skipped all spare work. `explore`, built so that every store always says it is short, then found a held commit that never returned, since the later rounds of a trial count as spare.
+A shortage can last for good, so rounds never wait, and other spare work is only slowed down.
 
 ## Result
 
