@@ -126,8 +126,10 @@ func (k *Keeper) keepHome(id uint32, idle bool) (home string, err error) {
 	return home, nil
 }
 
+// isThere is true also of a folder that has been renamed, with a link in its place.
 func (r *record) isThere() bool {
-	now, _ := describe(r.Path)
+	path, _ := filepath.EvalSymlinks(r.Path)
+	now, _ := describe(path)
 	return r.isSameFolder(now)
 }
 

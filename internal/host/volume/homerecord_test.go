@@ -95,6 +95,15 @@ func TestAHomeMayLoseItsFilesButNotItsFolder(t *testing.T) {
 	expectHomeMissed(t, k)
 }
 
+func TestAnEmptyHomeMayBeMovedBehindALink(t *testing.T) {
+	needRoot(t)
+	k, moved := newKeeper(t), t.TempDir()+"/home"
+	home := openHome(t, k)
+	if do(t, os.Rename(home, moved), os.Symlink(moved, home)); openHome(t, k) != moved {
+		t.Error("the program gets another")
+	}
+}
+
 func TestAHomeWhoseFilesWereDeletedMayLeaveTheDataFolder(t *testing.T) {
 	k := newKeeper(t)
 	mountDisks(t, k.DataDir)
