@@ -15,6 +15,9 @@ import (
 // Git merges a file as .gitattributes says, such as with merge=union, but reads those only from a work tree. It can be given a commit in
 // its place only from version 2.41. So a merge in the mirror gets a work tree that has nothing but the attributes.
 
+// attributesPrefix begins the names of those work trees, which are in the mirror.
+const attributesPrefix = "attributes-"
+
 // attributesOf returns a folder with the .gitattributes of a commit, or "" if it has none. Commits with the same ones share a folder.
 func (m *mirror) attributesOf(ctx context.Context, commit string) (string, error) {
 	listed, err := m.git(ctx, "ls-tree", "-r", "-z", commit)
@@ -31,12 +34,12 @@ func (m *mirror) attributesOf(ctx context.Context, commit string) (string, error
 	if len(files) == 0 {
 		return "", nil
 	}
-	dir := filepath.Join(m.dir, fmt.Sprintf("attributes-%.16x", sha256.Sum256(fmt.Appendf(nil, "%q", files))))
+	dir := filepath.Join(m.dir, fmt.Sprintf("%s%.16x", attributesPrefix, sha256.Sum256(fmt.Appendf(nil, "%q", files))))
 	if _, err := os.Stat(dir); err == nil {
 		return dir, nil
 	}
 
-	unfinished, err := os.MkdirTemp(m.dir, "attributes-")
+	unfinished, err := os.MkdirTemp(m.dir, attributesPrefix)
 	if err != nil {
 		return "", err
 	}

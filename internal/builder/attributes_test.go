@@ -40,3 +40,16 @@ func TestAFileThatMustNotBeMergedConflicts(t *testing.T) {
 		t.Errorf("it was merged (%v)", err)
 	}
 }
+
+func TestAFolderWithAttributesIsNoStaleLock(t *testing.T) {
+	w := newRevertWorld(t)
+	os.Mkdir(filepath.Join(w.repo, "deps.lock"), 0o755)
+	commit, m := w.change("deps.lock/.gitattributes", "* -merge"), w.mirror(w.builder(Config{}))
+	for range 2 {
+		m.opened = false // as after a restart
+		_, err := m.fetch(t.Context(), w.service.Source)
+		if _, unread := m.attributesOf(t.Context(), commit); err != nil || unread != nil {
+			t.Fatal(err, unread)
+		}
+	}
+}

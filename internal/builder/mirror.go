@@ -222,7 +222,9 @@ func (m *mirror) open(ctx context.Context, anyCommit func() (string, error)) err
 		return err
 	}
 	err := filepath.WalkDir(m.dir, func(path string, _ fs.DirEntry, err error) error {
-		if err == nil && strings.HasSuffix(path, ".lock") {
+		if strings.HasPrefix(path, filepath.Join(m.dir, attributesPrefix)) { // Commits have chosen the names in there.
+			return fs.SkipDir
+		} else if err == nil && strings.HasSuffix(path, ".lock") {
 			return os.Remove(path)
 		}
 		return err
