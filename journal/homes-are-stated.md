@@ -20,7 +20,7 @@ whether to stop the program first, wait for it, or refuse to start without its f
 | `data` by default. | Every switch is a pause. One dotfile and an open stream cost 30.4 s, against 0.1 s with `scratch`. |
 | **Read-only by default.** | A store that syncs its writes confirmed 0 of 35, and so lost none. One that saves only at its stop still loses them, but fails as it stops, which `status` shows. |
 
-The figures are from a throwaway patch that came before this change, with the scripts ZA1 to ZA3. Those scripts pass on the finished code.
+The figures are from a throwaway patch that came before this change, with the scripts ZA1 to ZA3. On the finished code, in one run each, ZA1 confirmed 0 of 34 writes by default and kept 167 of 167 with `data`, and ZA3's longest gap was 0.1 s.
 
 ## The upgrade
 
@@ -35,6 +35,9 @@ Three first ideas were wrong:
 - **Read-only for every start after the upgrade.** A stable release that writes a pid file would then fail at its next reboot, with nothing to go back to. A release from before the upgrade keeps
   its former home, and the new rule arrives with a rollout, which can fail safely.
 - **Let the host's records decide whether to look into the home of a `run.user`.** A new host has none either, and would take `/root` for a store. The agent's memory says which releases it has inherited.
+
+Two mistakes showed only in tests. A read-only home with the mode 0555 kept an agent without root from emptying its own `--data`, so that home is now in memory.
+And since a home is now recorded while it is still empty, one that had been moved behind a link was taken for missing.
 
 The script ZA5 upgrades a fleet of 0.4.0 under load, with the only host that has files offline.
 

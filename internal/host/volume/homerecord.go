@@ -60,7 +60,7 @@ func (k *Keeper) findAccountHome(service, userName string, id uint32) (string, e
 	}
 	info, err := os.Stat(known.Path)
 	if err != nil || fmt.Sprint(ownerOf(info)) != wanted {
-		return "", cmp.Or(err, fmt.Errorf("%s is another user's: keep run.user or, on the drained host, move the service's files to %s and run `rm %s`",
+		return "", cmp.Or(err, fmt.Errorf("%s is another user's: keep run.user or, as root on the drained host, copy the service's files into %s and run `rm %s`",
 			known.Path, k.usualHome(id), file))
 	}
 	return known.Path, nil
