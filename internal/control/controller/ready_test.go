@@ -49,8 +49,8 @@ func TestABuildIsStillReadyUnderALeaderThatItsStoresHaveYetToReach(t *testing.T)
 	}
 
 	signalStores(syscall.SIGCONT)
-	supervisortest.Eventually(t, "it is ready again, with a copy in each of the three regions", func() bool {
+	supervisortest.Eventually(t, "it is ready again, with a copy in every store", func() bool {
 		build, err := admin.GetBuild(ctx, &api.GetBuildRequest{Build: build.Id})
-		return err == nil && build.Readiness == api.Build_READINESS_READY && len(build.Stores) == 3
+		return err == nil && build.Readiness == api.Build_READINESS_READY && len(build.Stores) == len(f.Of(api.Role_ROLE_STORE))
 	})
 }
