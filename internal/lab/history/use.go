@@ -13,8 +13,8 @@ type Use struct {
 	// Racks are those of its hosts.
 	Racks []string `json:"racks,omitempty"`
 	// AwaitedCores and AwaitedDisk are the times in which at least one of its threads waited for a core, or for a disk.
-	AwaitedCores time.Duration `json:"awaited_cores"`
-	AwaitedDisk  time.Duration `json:"awaited_disk"`
+	AwaitedCores scenario.Seconds `json:"awaited_cores_s"`
+	AwaitedDisk  scenario.Seconds `json:"awaited_disk_s"`
 
 	Roles map[scenario.Role]RoleUse `json:"roles"`
 }

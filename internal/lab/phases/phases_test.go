@@ -39,7 +39,7 @@ func madeUp() (events []history.Event) {
 		for machine := range 2 {
 			passed := time.Duration(second) * time.Second
 			at(second, history.Event{Use: &history.Use{
-				Machine: machine, Racks: []string{fmt.Sprint("east-r", machine)}, AwaitedDisk: passed * time.Duration(machine) / 2,
+				Machine: machine, Racks: []string{fmt.Sprint("east-r", machine)}, AwaitedDisk: scenario.Seconds(second*machine) / 2,
 				Roles: map[scenario.Role]history.RoleUse{scenario.Host: {Nodes: 10, CPU: passed, BytesReceived: int64(second) * 5e6}},
 			}})
 		}

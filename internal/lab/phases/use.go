@@ -40,8 +40,8 @@ func (st *step) use(rollouts []*rollout, role scenario.Role, chosen func(*histor
 		}
 		each := func(d time.Duration) float64 { return float64(now.Nodes) * d.Seconds() }
 		t.nodeTime += each(e.At - before.At)
-		t.awaitedCores += each(e.Use.AwaitedCores - before.Use.AwaitedCores)
-		t.awaitedDisk += each(e.Use.AwaitedDisk - before.Use.AwaitedDisk)
+		t.awaitedCores += each((e.Use.AwaitedCores - before.Use.AwaitedCores).Duration())
+		t.awaitedDisk += each((e.Use.AwaitedDisk - before.Use.AwaitedDisk).Duration())
 		t.cpu += (now.CPU - then.CPU).Seconds()
 		t.bytesReceived += float64(now.BytesReceived - then.BytesReceived)
 		t.bytesSent += float64(now.BytesSent - then.BytesSent)

@@ -15,7 +15,10 @@ import (
 // config asks for it, since reading every process costs time that a fault test may not have.
 func (b *Bed) RecordUse(ctx context.Context) {
 	for b.SampleUse && wait.Sleep(ctx, time.Second) {
-		use := history.Use{AwaitedCores: machine.Awaited("cpu"), AwaitedDisk: machine.Awaited("io"), Roles: map[scenario.Role]history.RoleUse{}}
+		use := history.Use{
+			AwaitedCores: scenario.Seconds(machine.Awaited("cpu").Seconds()), AwaitedDisk: scenario.Seconds(machine.Awaited("io").Seconds()),
+			Roles: map[scenario.Role]history.RoleUse{},
+		}
 		if b.Multihost != nil {
 			use.Machine = b.Multihost.Machine
 		}
