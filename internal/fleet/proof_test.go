@@ -20,6 +20,9 @@ func TestProofCoversEveryTermOfTheChallenge(t *testing.T) {
 		if field.Name() == "hosts" {
 			continue // It only tells relays whom to ask.
 		}
+		if field.Name() == "start_afresh" {
+			continue // No leader sets it any more, and no host reads it.
+		}
 		c.ProtoReflect().Set(field, protoreflect.ValueOf(values[field.Kind()]))
 		proof := Prove([]byte("key"), c)
 		for _, other := range proofs {
