@@ -48,6 +48,11 @@ func (l *loop) findFolders(service string, find reconcile.FindFolders, done func
 }
 
 func (l *loop) searchFolders(service string, find reconcile.FindFolders) (volume.Folders, error) {
+	if l.CheckRun != nil {
+		if err := l.CheckRun(find.Release.GetRun()); err != nil {
+			return volume.Folders{}, err
+		}
+	}
 	if find.RanHere {
 		if err := l.Volumes.CheckUnrecorded(service, find.Release.GetRun()); err != nil {
 			return volume.Folders{}, err
