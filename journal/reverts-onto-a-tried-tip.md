@@ -21,6 +21,12 @@ The builder has the last word. It pushes only if nothing within `paths` has chan
 
 A round cannot wait for the present tip before it begins. Its control must have passed, and on a busy branch the tip never has, so the rounds would fall back to their slow pace. It waits for what was the tip when the last round ended.
 
+## A busy branch need not spend the rounds
+
+The first version always spent the four rounds. The fault scenarios `push-races-a-revert` and `incidents` then failed: the author's fix came before any revert, although both say that the revert must land.
+On a branch that is steadily busy those rounds cannot catch up, so they only delay. The branch's last stretch is now looked at first. If each of four tries would have been overtaken, with eight pushes in all, it counts as outrun at once.
+A plain rate of pushes would take one burst for a busy branch, and a burst is just the case that the wait is for.
+
 ## What is left
 
 On a branch that outruns four rounds, a service without a forge can still have a commit reverted on top of a fix that neither touches nor names it. At the moment of any such revert the newest commit is untried, so no rule can avoid that and still revert.

@@ -45,6 +45,8 @@ type Entry struct {
 	// Named means that it has lost enough rounds to be called a culprit. Convicted means that it has gone on losing for so long
 	// that it is to be reverted, and AwaitsFix that something which may be its fix has yet to be tried first.
 	Named, Convicted, AwaitsFix bool
+	// Outrun means that it is convicted, and that the branch moves too fast for its rounds to reach the tip.
+	Outrun bool
 	// MayNeed has the earlier commits without which it has last lost. It is not named until each is back, or off the branch.
 	MayNeed []string
 	// Next is the round that it should have next, or nil.

@@ -33,8 +33,10 @@ func Begin(e *Entry, coin uint64, now *api.Stamp) *api.Trial {
 		}
 	}
 	t.Open = proto.CloneOf(e.Next.Round)
-	if catchesUp := e.AwaitsFix && t.Open.Companion == "" && !t.Open.Whole; catchesUp || Outrun(e.Trial) {
-		t.Overtaken = min(t.Overtaken, roundsToCatchUp) + 1
+	if e.Outrun {
+		t.Overtaken = roundsToCatchUp + 1 // A revert that has been proposed stays so, even if the branch goes quiet.
+	} else if e.AwaitsFix && t.Open.Companion == "" && !t.Open.Whole {
+		t.Overtaken++
 	}
 	t.Open.Coin, t.Open.Began = coin, now
 	return t

@@ -35,6 +35,7 @@ func (w *walk) decide(e *Entry) {
 	builtAnew := t.LastLost.GetBuilder() != ""
 	lasting := t.LastLost.GetBegan().GetFleetMs() >= w.revertDueMs(e) && t.LastLost.GetSettings() == w.Settings
 	e.Convicted = e.Named && !e.Fixed && !oneHost && builtAnew && lasting
+	e.Outrun = e.Convicted && e.Out && w.outruns(t)
 	e.AwaitsFix = e.Convicted && (!w.triedUpTo(e, w.lostUpTo(t), w.lastPossibleFix(e)) || w.untriedCompanion(e) != nil || t.Open.GetCompanion() != "")
 }
 
@@ -80,13 +81,27 @@ func (b *Branch) inTime(e *Entry) int {
 // FixesAfter returns the newest commit that is tried as a held commit's fix whatever it touches. Builders look for later ones.
 func (b *Branch) FixesAfter(e *Entry) string { return b.Commits[b.inTime(e)-1].Id }
 
-// Outrun reports whether the branch has moved too fast for a trial's rounds to reach its tip.
-func Outrun(t *api.Trial) bool {
-	return t.GetOvertaken() > roundsToCatchUp || t.GetOvertaken() == roundsToCatchUp && t.GetOpen() == nil
+// outruns reports whether the branch moves too fast for a convicted commit's rounds to reach its tip.
+func (w *walk) outruns(t *api.Trial) bool {
+	return t.Overtaken > roundsToCatchUp || t.Overtaken == roundsToCatchUp && t.Open == nil || w.wasBusyUntil(t.LastLost)
+}
+
+// wasBusyUntil reports whether the branch would have outrun roundsToCatchUp rounds like this one, had they come just before its end. They
+// need not be spent then. A try takes two rounds' time, since its control must pass first. A burst of pushes leaves some of those quiet.
+func (w *walk) wasBusyUntil(round *api.Round) bool {
+	end := round.GetEnded().GetFleetMs()
+	try := 2 * (end - round.GetBegan().GetFleetMs())
+	pushes, overtaken := map[int64]bool{}, map[int64]bool{}
+	for c := w.Commits[len(w.Commits)-1]; c != nil && c.Seen.GetFleetMs() > end-roundsToCatchUp*try; c = w.Find(w.Before(c)) {
+		if seen := c.Seen.GetFleetMs(); seen <= end && !c.Ignored {
+			pushes[seen], overtaken[(end-seen)/try] = true, true
+		}
+	}
+	return len(overtaken) == roundsToCatchUp && len(pushes) >= 2*roundsToCatchUp
 }
 
 // AwaitsTip reports whether a culprit may be reverted only on top of commits that it has been tried with.
-func (e *Entry) AwaitsTip() bool { return e.Out && !Outrun(e.Trial) }
+func (e *Entry) AwaitsTip() bool { return e.Out && !e.Outrun }
 
 // lastPossibleFix returns the newest position that a revert waits for.
 func (w *walk) lastPossibleFix(e *Entry) uint64 {

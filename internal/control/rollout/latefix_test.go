@@ -35,6 +35,25 @@ func TestAFixThatComesJustBeforeTheRevertIsTried(t *testing.T) {
 	}
 }
 
+func TestABurstOfPushesDoesNotMakeABranchBusy(t *testing.T) {
+	w := newWorld(t)
+	w.revertAfter(time.Minute)
+	w.failsWhen(func(t tree) bool { return t.has("broken") && !t.has("fix") })
+	w.merge("broken")
+	w.runUntil("the round that decides", func() bool {
+		trial := w.Entry("broken").Trial
+		return trial.GetOpen().GetBegan().GetFleetMs() >= trial.GetBegan().GetFleetMs()+60_000
+	})
+	for i := range 10 {
+		w.merge(fmt.Sprint("c", i))
+		w.runFor(time.Second)
+	}
+	w.merge("fix")
+	if w.runFor(3 * time.Minute); w.reverted != nil || !w.live().has("broken") {
+		t.Errorf("the branch is %v, and %v is live", w.merged, w.live())
+	}
+}
+
 // revertJobOn returns the first job for the revert of a commit, on a branch that gets another whenever the given time has passed.
 func revertJobOn(t *testing.T, every time.Duration, forge *api.Forge) *api.RevertJob {
 	w := newWorld(t)

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -24,17 +23,21 @@ func Unfinished(p *api.Proposal) bool { return p.GetState() <= api.Proposal_STAT
 // Proposal returns the proposal to revert a culprit, which has only its branch until a builder has pushed there. It is nil if
 // the revert is not to be proposed.
 func (svc *Service) Proposal(c *api.Commit) *api.Proposal {
-	if c.GetRevert() == nil || !svc.proposesRevertOf(c) {
+	if c.GetRevert() == nil || !svc.revertsCulprits() {
 		return nil
 	}
 	branch := fmt.Sprintf("fleetwave/revert-%s-%s-%d", fleet.Short(c.Id), svc.Name(), c.Revert.Decided.GetFleetMs())
+	if !svc.proposesRevertOf(c, svc.proposalOn(branch) != nil) {
+		return nil
+	}
 	return cmp.Or(svc.proposalOn(branch), &api.Proposal{Branch: branch, CulpritSeq: c.Seq})
 }
 
 // proposesRevertOf is also true, where there is a forge, of a revert that could only be pushed onto commits that may be the fix.
-func (svc *Service) proposesRevertOf(c *api.Commit) bool {
-	src := svc.Spec.Source
-	return src.GetOnCulprit() == api.Source_ON_CULPRIT_PROPOSE || svc.revertsCulprits() && src.Forge != nil && judge.Outrun(c.Trial)
+func (svc *Service) proposesRevertOf(c *api.Commit, hasProposal bool) bool {
+	src, e := svc.Spec.Source, svc.line.Entry(c)
+	outrun := e != nil && e.Outrun || e == nil && hasProposal // A commit leaves the line with its revert.
+	return src.OnCulprit == api.Source_ON_CULPRIT_PROPOSE || src.Forge != nil && outrun
 }
 
 func (svc *Service) proposalOn(branch string) *api.Proposal {
