@@ -19,8 +19,8 @@ So `ready` now only says when the build became ready. A client that still takes 
 
 ## The third copy
 
-The plan was to add one after readiness. It turned out to exist: the catalogue has every store fetch every build. Nothing tested that, and now
-`TestABuildIsStillReadyUnderALeaderThatItsStoresHaveYetToReach` does, on real processes. Waiting for the third copy before a rollout was not tried, since one slow region would then delay every commit.
+The plan was to add one after readiness. It turned out to exist: the catalogue has every store fetch every build.
+`TestAThirdRegionGetsACopySoABuildStaysReadyWithoutOneStore` now shows it on real processes. A first try at that test waited for three copies in a fleet of two stores. Waiting for the third copy before a rollout was not tried, since one slow region would then delay every commit.
 
 ## What remains
 

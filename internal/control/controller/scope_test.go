@@ -61,7 +61,8 @@ func TestALimitedRoleCannotSearchAnotherServicesBuilds(t *testing.T) {
 
 func TestALimitedRoleMustHaveABuildToRegisterIt(t *testing.T) {
 	t.Parallel()
-	ctx, admin := t.Context(), client.New(load(t, devtest.Start(t).Admin()))
+	f := devtest.Start(t)
+	ctx, admin := t.Context(), client.New(load(t, f.Admin()))
 	succeeds := func(_ any, err error) {
 		t.Helper()
 		if err != nil {
@@ -74,8 +75,9 @@ func TestALimitedRoleMustHaveABuildToRegisterIt(t *testing.T) {
 	for _, service := range []string{"search", "shop"} {
 		succeeds(admin.ApplyService(ctx, &api.ApplyServiceRequest{Service: &api.Service{Name: service, Run: &api.Run{Command: []string{"./run"}}}}))
 	}
-	succeeds(admin.RegisterBuild(ctx, &api.RegisterBuildRequest{Service: "shop", Build: private.ID()}))
-	succeeds(admin.StartRollout(ctx, &api.StartRolloutRequest{Service: "shop", Build: private.ID()}))
+	if shipped := f.Do(t, "ship", "scope_test.go", "--service", "shop", "--detach", "--json"); !strings.Contains(shipped, private.ID()) {
+		t.Fatalf("another build was shipped: %s", shipped)
+	}
 	token, err := admin.CreateToken(ctx, &api.CreateTokenRequest{Role: api.Role_ROLE_DEPLOY, Services: []string{"search"}})
 	succeeds(token, err)
 	id, err := client.Enrol(ctx, "", token.Token, &api.Node{Name: "search-ci"})

@@ -190,3 +190,20 @@ func TestAFailureThatCIReportsDuringItsCommitsRolloutCountsOnlyIfThatFails(t *te
 		})
 	}
 }
+
+func TestAFreedCommitIsAtTheGateOfAStageWhoseReleaseIsNewerButLacksIt(t *testing.T) {
+	w := newWorld(t)
+	w.stageRegions(&api.RolloutStage{}, &api.RolloutStage{Approval: true})
+	w.merge("held sound")
+	w.hold("held")
+	w.runUntil("the last gate", func() bool { return len(w.Svc().Stages[2].Waiting) > 0 })
+	w.Must(approve("base sound"))
+	w.runUntil("the last stage", func() bool { return w.Svc().StableIn(2).Commit == "sound" })
+	w.free("held")
+	w.runUntil("the last gate", func() bool { return len(w.Svc().Stages[2].Waiting) > 0 })
+	w.wantState("sound", "live", api.CommitState_REASON_SHIPPED)
+	w.wantState("held", "at_gate", api.CommitState_REASON_AT_GATE)
+	if stages := w.whereIs("held").Stages; stages[1].State != "live" || stages[2].State != "at_gate" {
+		t.Errorf("its stages are %v", stages)
+	}
+}

@@ -1,5 +1,5 @@
 """A commit is held, and a later one goes through both stages without it. It is then freed, and waits at the second stage's gate, on one host of three.
-The dashboard's table has it in green as "Shipped". Right: "As far as first", as in the control, where it is merged after the other."""
+The dashboard's table has it in green as "Shipped". Right: "At gate", as in the control, where it is merged after the other."""
 from lib import *
 import re
 
@@ -54,7 +54,7 @@ def scenario():
     shown = table()
     print(shown, '\nhosts serve', serving(hosts))
     show('where', feature)
-    state = re.search(r'The feature.*?(Shipped|As far as)', shown or '', re.S)
+    state = re.search(r'The feature.*?(Shipped|At gate)', shown or '', re.S)
     need(state, 'the page does not list the commit')
     return state[1] == 'Shipped'
 
