@@ -66,7 +66,7 @@ func applyRun(t *testing.T, fleet devtest.Fleet, name, run string) {
 	if !strings.Contains(run, "\nrollout:") {
 		run += "\nrollout: {waves: [100], bake: 0s}"
 	}
-	if err := os.WriteFile(file, fmt.Appendf(nil, "name: %s\nhosts: {}\nrun: %s\n", name, run), 0o644); err != nil {
+	if err := os.WriteFile(file, fmt.Appendf(nil, "name: %s\nrun: %s\n", name, run), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	fleet.Do(t, "apply", file)
@@ -271,7 +271,7 @@ func testFidelity(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	applyRun(t, fleet, service.name, `{runtime: container, env: {B: file, KEY: {secret: key}, KEY_FILE: {secret_file: key}}, `+
-		`data: files, replace: stop-first, drain: forever, health: {command: test -e /tmp/ready, interval: 2s, timeout: 1m}}`)
+		`data: files, replace: stop-first, drain: forever, health: {command: test -e /tmp/ready, interval: 2s, timeout: 1m}}`+"\nhosts: {}")
 	service.runScript(t, layout, "www-data in /srv with argument image file /var/www",
 		"private 640 33:34 2 1000000000", "twin 640 33:34 2 1000000000", "one inode", "mine", "set-uid gives 0", "srv is root's",
 		"it has its secrets", "it owns its data", "it can open its output",

@@ -223,7 +223,6 @@ func TestSecretsChangeAndRollBackUnderLoadAndAppearNowhere(t *testing.T) {
 // The program of each runtime prints both of its secrets, serves them, and checks them in its health command.
 const revealingService = `
 name: %[1]s
-hosts: {}
 rollout: {waves: [100], bake: 0s}
 run:
   runtime: %[1]s

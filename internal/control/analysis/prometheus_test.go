@@ -120,7 +120,7 @@ func TestTheLeaderSendsAComparisonsSecrets(t *testing.T) {
 	}
 	apply := func(want, address, env string) {
 		t.Helper()
-		write(t, dir+"/service.yaml", fmt.Sprintf(`{name: site, run: {command: sleep 600, env: {%s}}, rollout: {waves: [100], bake: 1s, compare: [
+		write(t, dir+"/service.yaml", fmt.Sprintf(`{name: site, hosts: {}, run: {command: sleep 600, env: {%s}}, rollout: {waves: [100], bake: 1s, compare: [
 			{name: errors, prometheus: %q, query: "errors{b='${build}'}", max: 1, token: {secret: token}, headers: {X-Scope-OrgID: {secret: tenant}}}]}}`,
 			env, address))
 		expect(want, "", "apply", dir+"/service.yaml")
