@@ -27,3 +27,5 @@ That exception also keeps a value that changes with each build from shutting the
 Such a service's gate takes the second new release in place of the first.
 
 The second value in a row has no fix. A job that rotates a secret, and an operator who mistypes it twice, give the same orders. Holding each replaced value up would never let the first through.
+
+What this page leaves open went when [secrets got rollouts of their own](../secrets-have-rollouts-of-their-own.md).

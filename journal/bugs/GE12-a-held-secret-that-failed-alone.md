@@ -12,4 +12,4 @@
 Only the next build can tell them apart. The operator has said that the secret is for the next build, so that is followed, and `status` shows it as waiting.
 Trying each failed build once more without the secret would tell, but would send a build that a verdict has rejected to hosts again.
 
-**Test.** `knownbugs/run GE12`
+What this page leaves open went when [secrets got rollouts of their own](../secrets-have-rollouts-of-their-own.md).

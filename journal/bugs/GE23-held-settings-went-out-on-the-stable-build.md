@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `state.TestTheStableBuildTakesNoHeldFileFromTheRolloutThatItOvertakes`
+
+What this page leaves open went when [secrets got rollouts of their own](../secrets-have-rollouts-of-their-own.md).

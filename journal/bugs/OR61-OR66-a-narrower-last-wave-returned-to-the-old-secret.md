@@ -29,3 +29,5 @@ As for SE3.
 `abort` is now refused in the first stage too, with an order that takes hosts to the old build under the new file. In a later stage it stays allowed, since nothing else can end that rollout.
 
 Leaving the hosts that had the new value ahead of their stage mended that too, and [was undone](SE1-a-rollback-brought-the-old-secret-back.md#why-that-was-undone).
+
+What this page leaves open went when [secrets got rollouts of their own](../secrets-have-rollouts-of-their-own.md).

@@ -14,3 +14,5 @@
 
 Letting only the healthy hosts keep it, with the old value as their fallback, was built for an operator's rollback, and [did more harm than the bug](SE1-a-rollback-brought-the-old-secret-back.md#why-that-was-undone).
 After a verdict it would do more still: a wrong password that merely fails requests would stay on every host, with nobody at hand to name it.
+
+What this page leaves open went when [secrets got rollouts of their own](../secrets-have-rollouts-of-their-own.md).

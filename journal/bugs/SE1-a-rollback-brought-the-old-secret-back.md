@@ -55,4 +55,5 @@ A tester (a model) broke it within twenty minutes, in "core-fixes-3":
 | CO173 | After a third value, no order took those hosts back to the first. | Yes. |
 
 The fix thus made a rollback wait on a release that had never run, to spare one wave a value that all other hosts still have. The old bug is the smaller harm, so the wave goes back, and those three finds have gone with the fix.
-`knownbugs/run SE1` and `CASE=early` show what is left.
+
+What this page leaves open went when [secrets got rollouts of their own](../secrets-have-rollouts-of-their-own.md).

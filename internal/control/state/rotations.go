@@ -36,7 +36,7 @@ func (s *State) DueRotations(svc *Service) (due []Rotation) {
 		switch {
 		case !lacks || s.secret(change.Secret.Id) == nil: // A version that a restore has lost can be given to no further host.
 		case stage > 0 && s.Version() < rotatesStagesFrom:
-		case svc.shutsOut(svc.StableIn(stage).Run, nil, change.Secret.Name):
+		case svc.awaitsNarrowerFile(change.Secret.Name):
 		case svc.awaitsThaw(stage, change):
 		case s.withVersionsOf(svc.StableIn(stage), change) != svc.StableIn(stage):
 			byStage[stage] = append(byStage[stage], change)
@@ -73,6 +73,13 @@ func (svc *Service) firstToLack(version *api.SecretRef) (stage int, lacks bool) 
 		}
 	}
 	return 0, false
+}
+
+// awaitsNarrowerFile reports whether the newest file gives a secret to fewer hosts than a release does that some stage runs, or that a verdict
+// could return it to. That release can take no new version, so none goes out until every stage has the file.
+func (svc *Service) awaitsNarrowerFile(secret string) bool {
+	settled := svc.StableIn(svc.lastStage()).GetSequence()
+	return slices.ContainsFunc(svc.Good(), func(r *api.Release) bool { return r.Sequence >= settled && svc.shutsOut(r.Run, nil, secret) })
 }
 
 // LastTry returns the newest rollout that has brought a version of a secret to a stage, or nil.

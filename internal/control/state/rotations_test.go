@@ -312,3 +312,37 @@ func TestKeepLeavesEachStageWithTheSecretThatItHas(t *testing.T) {
 		wantRunning(l, "v2/main-2", "v2/main-2")
 	}
 }
+
+func TestANewVersionWaitsUntilNoStageCanReturnToAWiderFile(t *testing.T) {
+	for name, end := range map[string]func(string) *api.Command{
+		"an abort":  abortOrder,
+		"a verdict": func(rollout string) *api.Command { return fail(rollout, api.Cause_CAUSE_VERDICT) },
+		"a success": func(rollout string) *api.Command { return succeed(rollout, 3) },
+	} {
+		l := withPasswords(t)
+		inStages(l, 2)
+		applyRun(l, false, func(run *api.Run) { run.Overrides[0].Hosts.Labels["region"].AnyOf = []string{"b", "c"} })
+		l.Must(setSecret("main", "main-2"))
+		if shipped(l, "v2"); isDue(l) || !slices.Equal(l.Svc().PendingSettings().GetWithheldSecrets(), []string{"main"}) {
+			t.Fatalf("the service has %v", l.Svc().PendingSettings())
+		}
+		l.Must(end(entered(l, 1, l.Svc().Stable().Sequence)))
+		if name == "a success" {
+			settled(l)
+			wantRunning(l, "v2/main-2", "v2/main-2")
+		} else if isDue(l) || strings.Contains(l.Svc().Goal.Stable.String()+l.Svc().Stable().String(), "main-2") {
+			t.Errorf("after %s the goal is %v", name, l.Svc().Goal)
+		}
+	}
+}
+
+func TestARollbackIsRefusedIfTheOlderSettingsCannotTakeTheSecret(t *testing.T) {
+	l := withPasswords(t)
+	applyRun(l, false, func(run *api.Run) { run.Secrets["PASSWORD"].AsFile = true })
+	v2 := shipped(l, "v2")
+	binary := setSecret("main", "main-2")
+	binary.GetSetSecret().Binary = true
+	l.Must(binary)
+	settled(l)
+	rejected(l, rollbackBy(&api.RollbackRequest{Rollout: v2}), "is not text")
+}
