@@ -248,6 +248,7 @@ type ApplyServiceRequest struct {
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Service *Service               `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	// Lift the bars on the builds that the answer names: the settings were at fault, and not those builds.
+	// If these very settings have been rejected, send them out again instead.
 	Retry bool `protobuf:"varint,3,opt,name=retry,proto3" json:"retry,omitempty"`
 	// Roll new settings out by themselves, on the stable build. Otherwise they wait for the next rollout.
 	RollOut bool `protobuf:"varint,90,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
@@ -709,7 +710,7 @@ type Secret struct {
 	Generation uint32 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Set once it has been a forge's token or a comparison's: the only site to which it, or any later version, may be sent. No program can have it.
 	ForgeUrl string `protobuf:"bytes,250,opt,name=forge_url,json=forgeUrl,proto3" json:"forge_url,omitempty"`
-	// It was set after the last restore, while its service was unknown, and so is newer than what hosts have. held says that it is to wait for a build.
+	// It was set after the last restore, while its service was unknown, and so is newer than what hosts have. Only versions up to 0.4.0 set held, which says that it is to wait for a build.
 	SetAfterLoss  bool `protobuf:"varint,5800,opt,name=set_after_loss,json=setAfterLoss,proto3" json:"set_after_loss,omitempty"`
 	Held          bool `protobuf:"varint,5801,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1688,7 +1689,7 @@ type PendingSettings struct {
 	Revision uint32                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The keys of the run section that differ, with each variable by itself, as "env.NAME".
 	Changes []string `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
-	// The rollout that they were withdrawn with. If this is set, rollouts leave them out until they are applied again.
+	// The rollout that they were withdrawn with. If this is set, rollouts leave them out until they are applied with retry.
 	// Otherwise they go out with the next rollout.
 	WithdrawnWith string `protobuf:"bytes,3,opt,name=withdrawn_with,json=withdrawnWith,proto3" json:"withdrawn_with,omitempty"`
 	// They will roll out by themselves, once the service is idle and not frozen.

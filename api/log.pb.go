@@ -120,11 +120,11 @@ type Command struct {
 	OnlyIfMended bool `protobuf:"varint,769,opt,name=only_if_mended,json=onlyIfMended,proto3" json:"only_if_mended,omitempty"`
 	// With set_secret: the id of a stored version that has the same value.
 	SameSecret string `protobuf:"bytes,8300,opt,name=same_secret,json=sameSecret,proto3" json:"same_secret,omitempty"`
-	// The ids of the running rollout's new secrets with which the leader has seen a host healthy.
+	// Deprecated: Marked as deprecated in log.proto.
 	WorkingSecrets []string `protobuf:"bytes,5800,rep,name=working_secrets,json=workingSecrets,proto3" json:"working_secrets,omitempty"`
-	// The leader has seen most of the hosts that report healthy in that rollout's last wave, and each of its new secrets work.
+	// Deprecated: Marked as deprecated in log.proto.
 	MostlyHealthy bool `protobuf:"varint,5801,opt,name=mostly_healthy,json=mostlyHealthy,proto3" json:"mostly_healthy,omitempty"`
-	// The leader has seen some host healthy in that rollout.
+	// Deprecated: Marked as deprecated in log.proto.
 	SomeHealthy bool `protobuf:"varint,5803,opt,name=some_healthy,json=someHealthy,proto3" json:"some_healthy,omitempty"`
 	// With no kind: the log is durable up to this command.
 	DurableIndex uint64 `protobuf:"varint,740,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
@@ -398,6 +398,7 @@ func (x *Command) GetSameSecret() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *Command) GetWorkingSecrets() []string {
 	if x != nil {
 		return x.WorkingSecrets
@@ -405,6 +406,7 @@ func (x *Command) GetWorkingSecrets() []string {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *Command) GetMostlyHealthy() bool {
 	if x != nil {
 		return x.MostlyHealthy
@@ -412,6 +414,7 @@ func (x *Command) GetMostlyHealthy() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *Command) GetSomeHealthy() bool {
 	if x != nil {
 		return x.SomeHealthy
@@ -2933,7 +2936,7 @@ type SettingsChange struct {
 	Alone bool `protobuf:"varint,10,opt,name=alone,proto3" json:"alone,omitempty"`
 	// The revisions of waiting files that this one has replaced, and whose changes it has all.
 	Contains []uint32 `protobuf:"varint,590,rep,packed,name=contains,proto3" json:"contains,omitempty"`
-	// It was held, and has had or is getting one try on the stable build, since hosts were healthy with it. If that fails, it is held again.
+	// Deprecated: Marked as deprecated in log.proto.
 	WasHeld       bool `protobuf:"varint,5800,opt,name=was_held,json=wasHeld,proto3" json:"was_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3046,6 +3049,7 @@ func (x *SettingsChange) GetContains() []uint32 {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *SettingsChange) GetWasHeld() bool {
 	if x != nil {
 		return x.WasHeld
@@ -5931,7 +5935,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x9c(\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xa8(\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -5957,10 +5961,10 @@ const file_log_proto_rawDesc = "" +
 	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x12%\n" +
 	"\x0eonly_if_mended\x18\x81\x06 \x01(\bR\fonlyIfMended\x12 \n" +
 	"\vsame_secret\x18\xec@ \x01(\tR\n" +
-	"sameSecret\x12(\n" +
-	"\x0fworking_secrets\x18\xa8- \x03(\tR\x0eworkingSecrets\x12&\n" +
-	"\x0emostly_healthy\x18\xa9- \x01(\bR\rmostlyHealthy\x12\"\n" +
-	"\fsome_healthy\x18\xab- \x01(\bR\vsomeHealthy\x12$\n" +
+	"sameSecret\x12,\n" +
+	"\x0fworking_secrets\x18\xa8- \x03(\tB\x02\x18\x01R\x0eworkingSecrets\x12*\n" +
+	"\x0emostly_healthy\x18\xa9- \x01(\bB\x02\x18\x01R\rmostlyHealthy\x12&\n" +
+	"\fsome_healthy\x18\xab- \x01(\bB\x02\x18\x01R\vsomeHealthy\x12$\n" +
 	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
@@ -6193,7 +6197,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\x12%\n" +
 	"\ffailed_build\x18\a \x01(\tB\x02\x18\x01R\vfailedBuild\x12\x1a\n" +
 	"\bborrowed\x18\b \x01(\bR\bborrowed\x12\x14\n" +
-	"\x05stage\x18\t \x01(\rR\x05stage\"\xd9\x03\n" +
+	"\x05stage\x18\t \x01(\rR\x05stage\"\xdd\x03\n" +
 	"\x0eSettingsChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12'\n" +
@@ -6206,8 +6210,8 @@ const file_log_proto_rawDesc = "" +
 	"\bsequence\x18\t \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05alone\x18\n" +
 	" \x01(\bR\x05alone\x12\x1b\n" +
-	"\bcontains\x18\xce\x04 \x03(\rR\bcontains\x12\x1a\n" +
-	"\bwas_held\x18\xa8- \x01(\bR\awasHeld\"A\n" +
+	"\bcontains\x18\xce\x04 \x03(\rR\bcontains\x12\x1e\n" +
+	"\bwas_held\x18\xa8- \x01(\bB\x02\x18\x01R\awasHeld\"A\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
