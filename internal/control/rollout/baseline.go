@@ -16,7 +16,7 @@ import (
 // outage that has begun since. So only a fresh one can bar a build, and after a failure against an old one the stage pauses until it
 // can have a fresh one.
 
-// assumedLookBack is how long a build is taken to leave its mark, if a comparison was stored before it had to state that.
+// assumedLookBack is how long a build is taken to leave its mark, if a comparison hides that.
 const assumedLookBack = 15 * time.Minute
 
 // baselineOf returns the baseline of a stage's newest rollout, or nil if it has none on record.
@@ -92,8 +92,8 @@ func (t *term) waitForMarksToClear(svc *state.Service, stage uint32, policy *api
 		return wait{}
 	}
 	for _, c := range policy.Comparisons {
-		if q := fleet.ReadQuery(c); !q.OnlyByBuild && marksLast(q) > 0 {
-			if ends := at + min(marksLast(q), fleet.MostLookBack(policy)); t.now() < ends {
+		if q := fleet.ReadQuery(c); !q.OnlyByBuild && q.LooksBack > 0 {
+			if ends := at + min(q.LooksBack, fleet.MostLookBack(policy)); t.now() < ends {
 				return waitf("the comparison %s to stop seeing the build that was rolled back", c.Name).until(ends)
 			}
 		}
@@ -101,12 +101,8 @@ func (t *term) waitForMarksToClear(svc *state.Service, stage uint32, policy *api
 	return wait{}
 }
 
-func marksLast(q fleet.Query) time.Duration {
-	if q.Unreadable != "" && !q.OnlyByBuild {
-		return max(q.LooksBack, assumedLookBack)
-	}
-	return q.LooksBack
-}
+// hidesItsLookBack is true only of a comparison that was stored before it had to state that.
+func hidesItsLookBack(q fleet.Query) bool { return q.Unreadable != "" && !q.OnlyByBuild }
 
 // comparesWithThePast reports whether a comparison can see no old hosts. The last wave has none, and a stored ratio that does not
 // select its hosts cannot tell them from those that run the same build under new settings.
@@ -156,7 +152,10 @@ func mayHaveLeftMark(r *api.Rollout) bool {
 func lookBack(policy *api.Policy) time.Duration {
 	longest := max(longStallPause, fleet.Millis(policy.BakeMs))
 	for _, c := range policy.Comparisons {
-		longest = max(longest, marksLast(fleet.ReadQuery(c)))
+		q := fleet.ReadQuery(c)
+		if longest = max(longest, q.LooksBack); hidesItsLookBack(q) {
+			longest = max(longest, assumedLookBack)
+		}
 	}
 	return longest
 }
@@ -194,7 +193,9 @@ func (t *term) pauseForBaseline(svc *state.Service, stage int) wait {
 
 // outageMayExplainComparison reports whether a failed comparison must bar nothing.
 func (p *progress) outageMayExplainComparison() bool {
-	hasControl := p.failedBesideOldHosts() && !p.limits.mayBeBrokenBeside()
+	// A look-back that is not known has not been waited out, and an early wave tends to take the same hosts as the one before it.
+	marked := !p.hasFreshBaseline() && slices.ContainsFunc(p.comparisons, func(c comparisonState) bool { return hidesItsLookBack(c.query) })
+	hasControl := p.failedBesideOldHosts() && !p.limits.mayBeBrokenBeside() && !marked
 	return p.isSparedAsFirst() || !hasControl && !(p.followsPause() && p.limits.keptAlone())
 }
 

@@ -138,7 +138,7 @@ func (p *progress) whyIncomparable() string {
 		case figure == nil && (state.InLastWave(p.Rollout) || p.comparesWithThePast(i)):
 			return fmt.Sprintf("it began without a figure of the stable build for the comparison %s, and it is too late to take one", spec.Name)
 		case figure != nil && figure.Value == nil && c.oneSidedInARow >= badFindings:
-			return fmt.Sprintf("the comparison %s cannot be made: %s. If no series means zero, add `or vector(0)` to the query; "+
+			return fmt.Sprintf("the comparison %s cannot be made: %s. If no series means zero, add `or vector(0)` to that part of the query; "+
 				"if the metric is new, use max until the stable build has it", spec.Name, c.finding.Saw)
 		}
 	}
