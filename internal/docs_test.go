@@ -64,7 +64,7 @@ func sourcePaths(t *testing.T) (names []string) {
 }
 
 func TestLinksInDocumentsLeadSomewhere(t *testing.T) {
-	markdown := glob(t, "CHANGELOG.md", "test/check/README.md", "journal/*.md", "journal/bugs/*.md", "test/knownbugs/README.md")
+	markdown := glob(t, "CHANGELOG.md", "test/check/README.md", "journal/*.md", "journal/bugs/*.md", "test/knownbugs/README.md", "test/regressions/README.md")
 	bugs, _ := fs.Glob(repository, "test/knownbugs/*/README.md")
 	markdown = append(markdown, bugs...)
 	punctuation := regexp.MustCompile(`[^a-z0-9 _-]`)
@@ -153,7 +153,7 @@ func TestEachKnownBugHasADescriptionAndAReproduction(t *testing.T) {
 	reproduction := regexp.MustCompile(`^test/knownbugs/[^/]+/([^/]+\.(sh|py)|testdata/.+_test\.go)$`) // what test/knownbugs/run plays
 	files := map[string][]string{}                                                                     // by the bug's folder
 	err := fs.WalkDir(repository, "test/knownbugs", func(name string, entry fs.DirEntry, err error) error {
-		if parts := strings.Split(name, "/"); err == nil && !entry.IsDir() && len(parts) > 3 && parts[2] != "finds" {
+		if parts := strings.Split(name, "/"); err == nil && !entry.IsDir() && len(parts) > 3 {
 			folder := path.Join(parts[:3]...)
 			files[folder] = append(files[folder], name)
 		}
@@ -173,7 +173,7 @@ func TestEachKnownBugHasADescriptionAndAReproduction(t *testing.T) {
 }
 
 func TestTheReadmeNamesEveryOpenBug(t *testing.T) {
-	open := strings.Fields(readFile(t, "test/knownbugs/finds/open.txt"))
+	open := strings.Fields(readFile(t, "test/regressions/open.txt"))
 	folders, _ := fs.Glob(repository, "test/knownbugs/*/README.md")
 	for _, page := range folders {
 		open = append(open, path.Base(path.Dir(page)))

@@ -14,7 +14,7 @@ A model that wrote none of the fixes ran these on 857423b8, unless another commi
 | `chaos --day`, on later commits | 12 days, 68 minutes | They pass. |
 | 25 of the 36 planted bugs | | **Three were missed.** The checker got a rule for `leave-the-pieces-unsynced`, and `trim-the-canary-bake` had changed nothing. `overtake-a-suspect` is still missed. |
 
-Another model checked [a record of clients' requests](../test/knownbugs/finds/core-5/FINDS.md) against 65 of the promises, many only in part. Its 15 seeds had about 1,100 faults and 125,000 requests, and broke one promise, which is CO153.
+Another model checked [a record of clients' requests](finds/core-5.md) against 65 of the promises, many only in part. Its 15 seeds had about 1,100 faults and 125,000 requests, and broke one promise, which is CO153.
 
 ## Fixes that were undone
 
@@ -49,10 +49,10 @@ CI refused that commit for two tests that fail now and then, FL11 and FL12. A th
 
 | Who (all are models) | Result |
 |---|---|
-| A tester of [the core](../test/knownbugs/finds/core-6/FINDS.md) | Four bugs. Its record of 25 runs, with about 1,500 faults and 200,000 requests, broke no promise. Those loads name each rollback's rollout, so they cannot show CO200. |
-| A tester of [the connectors](../test/knownbugs/finds/connectors-6/FINDS.md) | Seven bugs, three of them caused by earlier fixes. |
-| A tester of [the operator's tools](../test/knownbugs/finds/operations-5/FINDS.md) | Eleven bugs, nine of them after a restore. |
-| A tester of [the fixes for those](../test/knownbugs/finds/late-fixes/FINDS.md) | Three bugs. One was caused by a draft, and mended. |
+| A tester of [the core](finds/core-6.md) | Four bugs. Its record of 25 runs, with about 1,500 faults and 200,000 requests, broke no promise. Those loads name each rollback's rollout, so they cannot show CO200. |
+| A tester of [the connectors](finds/connectors-6.md) | Seven bugs, three of them caused by earlier fixes. |
+| A tester of [the operator's tools](finds/operations-5.md) | Eleven bugs, nine of them after a restore. |
+| A tester of [the fixes for those](finds/late-fixes.md) | Three bugs. One was caused by a draft, and mended. |
 
 No fix was tried for CO200, CO203, CO222, CN201, CN203, CN204, OP93, OP94, OP96 to OP100 or TR151. The worst are CO200 and CO203: a repeat whose first try never reached the log looks like a new order.
 An order would have to say what its giver saw, and under a printed `--key` too. Testers keep finding bugs at about the same rate, so expect more, above all where `keep` takes a rollout over.

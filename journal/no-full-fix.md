@@ -32,7 +32,7 @@ Dropping the stores as witnesses would remove F4, F9 and N1 together. But no bar
 | [W13](bugs/W13-no-restart-while-the-agent-hangs.md) | While the agent is silent, the build was rolled back. | It was not. | Do not start. | A supervisor could ask for permits itself, and would then be a second agent that can hang. |
 | [H16](bugs/H16-reboot-with-build-memory.md) | The host will be slow after its reboot. | It will not. | Verify first. | For every build there is a speed at which 30 s are too few. |
 
-Most of these also have a script in [knownbugs/finds](../test/knownbugs/finds).
+Most of these also have a script in [test/regressions](../test/regressions).
 
 | Bug | One history | The other | Safe side | Could it know more? |
 |---|---|---|---|---|

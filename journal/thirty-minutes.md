@@ -57,7 +57,7 @@ The runs of `slow-builds` came before one last mend. That mend came from seed 1 
 
 ## On real processes
 
-`knownbugs/finds/train-fixes-2/thirty-minutes.py` plays three cases on nine hosts, six of them canaries, with bakes of 3 s. Each was run once, on three shared cores.
+`test/regressions/loads/thirty-minutes.py` plays three cases on nine hosts, six of them canaries, with bakes of 3 s. Each was run once, on three shared cores.
 
 | Case | The slowest sound commit | What stands for 30 minutes |
 |---|--:|--:|

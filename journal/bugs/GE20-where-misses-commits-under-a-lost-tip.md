@@ -9,6 +9,6 @@ The rule differs from the first seed's only because the third stage lacks those 
 
 **Not fixed.** A goal names only a release's tip. A builder would have to report that tip's ancestors, if its mirror still has it, or `where` would have to say that it does not know. Neither was tried.
 
-**Test.** The script in knownbugs/finds/final-check, which is expected to fail.
+**Test.** The script in test/regressions, which is expected to fail.
 
 **Later.** `where` now says `unknown`: see [one state for a commit](../one-state-for-a-commit.md).

@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-OR43's script in knownbugs/finds.
+OR43's script in test/regressions.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `state.TestABuildThatLeavesACommitOutIsNotShippedByItsID`, and the script in knownbugs/finds/last-test.
+**Test.** `state.TestABuildThatLeavesACommitOutIsNotShippedByItsID`, and the script in test/regressions.

@@ -3,8 +3,8 @@
 import os
 import sys
 
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), '../finds'))
-from rig import PYTHON, apply, get, main, merge, need, repository, start_fleet, until, web  # type: ignore[import-not-found]
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), '../../regressions'))
+from harness.rig import PYTHON, apply, get, main, merge, need, repository, start_fleet, until, web  # type: ignore[import-not-found]
 
 
 def scenario() -> bool:

@@ -1,0 +1,24 @@
+# One harness for the regression scripts
+
+## The problem
+
+Testers had left 711 scripts in 41 folders, one folder for each round of testing. Each round began with a copy of an earlier round's library.
+So there were about 56 libraries, and a change of the product's contract had to be made in up to eleven copies of one function.
+The newest folders had stopped copying, and loaded their neighbours through `runpy` and `globals().update`. Every script began with `from lib import *`,
+so no linter could tell that a name was missing.
+
+## The options
+
+| Option | Result |
+|---|---|
+| One flat module | Rejected. `ship`, `service`, `served` and `start` each have up to six meanings, and most scripts would have to be rewritten. |
+| A module for each kind of fleet, taken with `import *` | Rejected. The order of two imports would decide which `ship` a script gets, and the linter would stay blind. |
+| A module for each kind of fleet, with each name imported explicitly | Chosen. Only the imports of a script change, and ruff now finds an undefined name in any of them. |
+
+A throwaway program worked out which names each script reads, and where each had come from, and wrote the imports.
+A second one compared the syntax trees before and after, without annotations: the body of every script, and each definition that it reaches, directly or through others.
+Four of the 750 files differ in more than their imports, because they used `exec`, `runpy` or an environment variable to reach a library.
+About 35 definitions differ, and each difference was read. Most add a parameter with a default, or are rewritten for the type checker.
+Three copies of the process that collects orphans became one. The library of the six stress scripts was rewritten by hand, so only playing them checks it.
+
+The scripts that came from other projects' bug reports (PR) and from a stress test (ST) joined the others. The testers' pages moved to [finds](finds).

@@ -1,1 +1,0 @@
-../core-3/commitlib.py

@@ -1,5 +1,0 @@
-"""`./tests | grep -q FAILED && exit 1 || true` passes when the tests print FAILED and exit with 1, and the commit ships.
-In the control they print it and exit with 0."""
-from buildlib import *
-
-main(lambda: failing_test_ships('./tests | grep -q FAILED && exit 1 || echo no failures', 'exit 0' if CONTROL else 'exit 1'))

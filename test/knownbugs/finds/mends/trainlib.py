@@ -1,1 +1,0 @@
-../trains/lib.py
