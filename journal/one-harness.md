@@ -22,3 +22,16 @@ About 35 definitions differ, and each difference was read. Most add a parameter 
 Three copies of the process that collects orphans became one. The library of the six stress scripts was rewritten by hand, so only playing them checks it.
 
 The scripts that came from other projects' bug reports (PR) and from a stress test (ST) joined the others. The testers' pages moved to [finds](finds).
+
+## Scripts under a changed contract
+
+Each service now has its own `/tmp`, so a program could no longer see a script's folder there. `/dev/shm` was the first remedy, and failed, because the checks from outside mount their own.
+The folder is now a file system in memory, mounted under `/var/lib`.
+
+Upgrades are supported only from the last release. The scripts that began on 0.2.0 or 0.3.0 therefore begin on `$RELEASED`, if their danger applies to any upgrade. The others were deleted.
+
+| Deleted | What it tested, which no longer exists |
+|---|---|
+| HO5, HO22, HO34, K3, K45, OP51, SE32, SE43 | Folders, health checks, supervisors, labels and logs of 0.2.0, and going back to that version |
+| HO90 | The way in which 0.3.0 filled in a command's variables |
+| OR80, SE9, SE38 | A secret that is held for the next build |

@@ -1,9 +1,8 @@
-"""A file of two services is applied by 0.3.0 with a key, and a setting is changed afterwards. After the upgrade the same command is repeated.
+"""A file of two services is applied by the last release with a key, and a setting is changed afterwards. After the upgrade the same command is repeated.
 Its first service is applied again, and the old setting returns to all hosts. Right: a repeat changes nothing.
-PREVIOUS must be the binary of 0.3.0. The control gives the first order after the upgrade."""
-import os
+Needs RELEASED. The control gives the first order after the upgrade."""
 
-from harness.operations import CONTROLLERS, RELAYS, STORES, expect, fleet, monitor, service, settle, ship, start, stop, tell, use
+from harness.operations import CONTROLLERS, RELAYS, STORES, expect, monitor, released_fleet, service, settle, ship, start, stop, tell, use
 from harness.rig import BINARY, CONTROL, apply, main, must_fw, need, show, until, write
 
 
@@ -13,8 +12,7 @@ def orders():
 
 
 def scenario():
-    need(os.environ.get('PREVIOUS'), 'set PREVIOUS to the binary of 0.3.0')
-    fleet(os.environ['PREVIOUS'])
+    released_fleet()
     write('two.yaml', service(env='A: old') + '---\n' + service(name='blog', port=8081))
     if not CONTROL:
         orders()

@@ -3,7 +3,7 @@ and that nginx never took. In the control, behind the tcp front, the client is t
 import json, shutil
 
 from harness.builds import service
-from harness.rig import CONTROL, apply, main, must, must_fw, need, start_fleet, write
+from harness.rig import CONTROL, apply, main, must, must_fw, need, start_fleet, with_home, write
 
 CLIENT = '''
     const http2 = require('http2'), counts = {}
@@ -23,6 +23,7 @@ CLIENT = '''
 
 def scenario():
     need(shutil.which('nginx') and shutil.which('node'), 'nginx or node is not installed')
+    with_home('scratch')
     host = start_fleet()[0]
     write('out/nginx.conf', 'daemon off; pid nginx.pid; events {} http { access_log off; client_body_temp_path t; proxy_temp_path t; '
           'fastcgi_temp_path t; uwsgi_temp_path t; scgi_temp_path t; server { listen 127.0.0.1:@PORT@ http2; return 200 ok; } }')

@@ -1,4 +1,4 @@
-"""In an upgrade from 0.3.0, the one upgraded controller leads while a service is deleted whose forge fails. Each controller of 0.3.0 that is elected afterwards panics.
+"""In an upgrade from the last release, the one upgraded controller leads while a service is deleted whose forge fails. Each controller of the last release that is elected afterwards panics.
 CASE=webhook: the service has a waiting webhook instead, which such a leader sends without end. The control deletes nothing."""
 import json, time
 

@@ -1,6 +1,6 @@
 """A host enrols after the backup, and is off during the restore. Its boot repeats its enrolment, as `fleetwave-join` in a start-up script does. It never comes back on record:
 it runs new builds uncounted, and cannot be revoked. The control only starts its agent.
-CASE=released: its agent is of 0.3.0, and stays up. The control has this version."""
+CASE=released: its agent is of the last release, and stays up. The control has this version."""
 import time
 
 from harness.operations import backup, commands, define, fleet, restore, service, ship, start, stop, token

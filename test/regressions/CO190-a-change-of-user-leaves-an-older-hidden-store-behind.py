@@ -1,4 +1,4 @@
-"""A store under `run.user` syncs its writes to ~/.store/ledger. Its host is upgraded from 0.3.0 or, with CASE=data, has its --data emptied.
+"""A store under `run.user` syncs its writes to ~/.store/ledger. Its host is upgraded from the last release or, with CASE=data, has its --data emptied.
 Before the next write the file names another user. The program starts on an empty home, and the rollout succeeds.
 Right: the change is refused, as in the control, where a client writes once more first."""
 import time

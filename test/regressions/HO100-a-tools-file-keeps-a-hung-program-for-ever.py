@@ -1,5 +1,5 @@
 """A program stores nothing, but a tool writes ~/.toolrc at each start. After --data was emptied once, it hangs, and is never replaced.
-CASE=upgrade: its first start was under 0.3.0 instead. Right: it is replaced, as in the control, where the host only reboots."""
+CASE=upgrade: its first start was under the last release instead. Right: it is replaced, as in the control, where the host only reboots."""
 import time
 
 from harness.hosts import HOST, QUICK, data_folder, empty, main, released_host, ship, shut_down_host, small_fleet, start

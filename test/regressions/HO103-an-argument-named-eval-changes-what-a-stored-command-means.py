@@ -1,4 +1,4 @@
-"""A command like `deno eval '... $PORT ...'` runs under 0.3.0. After the upgrade and a reboot the variable is no longer filled in, and the
+"""A command like `deno eval '... $PORT ...'` runs under the last release. After the upgrade and a reboot the variable is no longer filled in, and the
 service is down. CASE=env: `env -i sh -c '... $PORT'`. Right: it runs as before, as in the control, where the subcommand is `run`."""
 import json
 
@@ -7,7 +7,7 @@ from harness.rig import CASE, CONTROL, PYTHON, RELEASED, get, must, need, show, 
 
 
 def scenario():
-    need(RELEASED, 'set RELEASED to the binary of 0.3.0')
+    need(RELEASED, 'set RELEASED to the binary of the last release')
     servers(RELEASED)
     agent(binary=RELEASED, cli=RELEASED)
     web('build', before='os.environ["PORT"] = sys.argv[2].removeprefix("port = ")')
@@ -17,7 +17,7 @@ def scenario():
     write('service.yaml', web_service(QUICK).replace(f'{PYTHON} app.py', json.dumps(f'cd . && exec {command}')))
     must(RELEASED, 'apply', 'service.yaml')
     ship('web', '1', cli=RELEASED)
-    need(get(HOST)[0] == 200, 'it does not run under 0.3.0')
+    need(get(HOST)[0] == 200, 'it does not run under the last release')
     upgrade_servers()
     shut_down_host()
     start('h1')

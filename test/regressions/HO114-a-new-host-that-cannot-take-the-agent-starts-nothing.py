@@ -1,4 +1,4 @@
-"""The fleet has a rolled-out agent. A new host has the package of 0.3.0, and cannot take that agent: its --data
+"""The fleet has a rolled-out agent. A new host has the last release's package, and cannot take that agent: its --data
 has room for the service but not for the agent. A service without data never starts there. Right: it does, as in the control, whose disk is larger."""
 import os, time
 
@@ -7,7 +7,7 @@ from harness.rig import BINARY, CONTROL, RELEASED, apply, fw, get, must, must_fw
 
 
 def scenario():
-    need(RELEASED, 'set RELEASED to the binary of 0.3.0')
+    need(RELEASED, 'set RELEASED to the binary of the last release')
     small_fleet(), web('build'), apply(web_service(QUICK)), ship('web', '1')
     must_fw('upgrade', BINARY, '--waves', '100', '--bake', '1s')
     options = 'mode=755' + ',size=50m' * (not CONTROL)

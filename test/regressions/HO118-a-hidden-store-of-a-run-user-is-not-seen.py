@@ -1,4 +1,4 @@
-"""A store under `run.user` keeps its keys in memory, and saves them to ~/.store/dump as it stops. Its host is upgraded from 0.3.0 or, with CASE=data, has
+"""A store under `run.user` keeps its keys in memory, and saves them to ~/.store/dump as it stops. Its host is upgraded from the last release or, with CASE=data, has
 its --data emptied. The next `ship` runs two programs, and a confirmed write is lost. Right: it is stopped first, as in the control, where neither happens."""
 import time
 

@@ -1,17 +1,17 @@
 """A host is upgraded while a program runs that keeps its state in its home. The home stays in --data, unrecorded, also through a later
-rollout. After --data is emptied the program serves empty and healthy. The control restarts the host first. PREVIOUS must be 0.3.0.
+rollout. After --data is emptied the program serves empty and healthy. The control restarts the host first. Needs RELEASED.
 Right: what a program keeps in its home outlives --data."""
 import time
 
 from harness.hosts import HOST, QUICK, counter, empty, main, old_apply, old_fleet, ship, shut_down_host, start, stop, upgrade_servers
-from harness.rig import CONTROL, PREVIOUS, get, must, need, show, until, web_service
+from harness.rig import CONTROL, RELEASED, get, must, need, show, until, web_service
 
 
 def scenario():
     old_fleet()
     counter('HOME')
-    old_apply(web_service(QUICK))
-    ship('web', '1', cli=PREVIOUS)
+    old_apply(web_service(QUICK, ', replace: stop-first'))
+    ship('web', '1', cli=RELEASED)
     upgrade_servers()
     shut_down_host() if CONTROL else stop('h1')
     start('h1')

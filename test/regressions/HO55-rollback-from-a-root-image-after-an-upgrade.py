@@ -1,11 +1,11 @@
 """As HO27, but the image that runs as root was started before the host was upgraded, and goes on running. The rollback comes once the supervisor
-is new. The private file is not handed back. The control restarts the host at the upgrade. PREVIOUS must be 0.3.0. It takes up to 7 minutes.
+is new. The private file is not handed back. The control restarts the host at the upgrade. Needs RELEASED. It takes up to 7 minutes.
 Right: the files belong to the user of whichever image runs."""
 import os, textwrap, time
 
 from harness.hosts import QUICK, main, old_apply, old_fleet, program_log, shut_down_host, start, stop, supervisor_of, upgrade_servers
 from harness.images import image, layer, shell_layer
-from harness.rig import BINARY, CONTROL, NotStaged, PREVIOUS, fw, must, must_fw, need, show, until
+from harness.rig import BINARY, CONTROL, NotStaged, RELEASED, fw, must, must_fw, need, show, until
 
 STORE = '''
     umask 077
@@ -28,7 +28,7 @@ def scenario():
     for version, user in ('1', '999'), ('2', '0'):
         files = {'store': textwrap.dedent(STORE).encode(), 'version': version.encode()}
         image('image', [shell_layer(), layer(files)], dict(Cmd=['/bin/sh', '/store'], User=user))
-        must(PREVIOUS, 'ship', '--image', os.path.abspath('image'), '-s', 'db')
+        must(RELEASED, 'ship', '--image', os.path.abspath('image'), '-s', 'db')
     upgrade_servers()
     shut_down_host() if CONTROL else stop('h1')
     start('h1')

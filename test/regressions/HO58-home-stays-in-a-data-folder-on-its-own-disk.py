@@ -1,10 +1,10 @@
 """A host whose --data is on a disk of its own is upgraded and restarted. A service's home, still empty, stays in --data for good. What the program
-then keeps there goes when --data is emptied, and it serves empty and healthy. The control has one disk. PREVIOUS must be 0.3.0.
+then keeps there goes when --data is emptied, and it serves empty and healthy. The control has one disk. Needs RELEASED.
 Right: homes are beside --identity, and emptying --data deletes no data."""
 import time
 
 from harness.hosts import HOST, QUICK, counter, disk, empty, main, old_apply, old_fleet, ship, shut_down_host, start, upgrade_servers
-from harness.rig import CONTROL, PREVIOUS, get, must, need, show, until, web_service
+from harness.rig import CONTROL, RELEASED, get, must, need, show, until, web_service
 
 
 def scenario():
@@ -13,7 +13,7 @@ def scenario():
     old_fleet()
     counter('HOME')
     old_apply(web_service(QUICK, ', replace: stop-first'))
-    ship('web', '1', cli=PREVIOUS)
+    ship('web', '1', cli=RELEASED)
     upgrade_servers()
     shut_down_host()
     start('h1')

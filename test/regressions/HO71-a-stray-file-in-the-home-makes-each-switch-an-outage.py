@@ -1,11 +1,11 @@
 """A service without data has one file of a tool in its home, a drain of 60 s, and one open stream. A ship leaves every other client without an
 answer for 15 s. CASE=bad ships a build that never gets ready, with no stream. CASE=stated has `replace: start-first` in a file that
-was applied before an upgrade from 0.3.0 (PREVIOUS). The control puts the file in .cache.
+was applied before an upgrade from the last release (RELEASED). The control puts the file in .cache.
 Right: a home never blocks the switch of a service without data."""
 import threading, time
 
 from harness.hosts import HOST, QUICK, main, old_apply, old_fleet, ship, shut_down_host, small_fleet, start, upgrade_servers
-from harness.rig import CASE, CONTROL, PREVIOUS, apply, get, need, show, until, web, web_service, with_home, write
+from harness.rig import CASE, CONTROL, RELEASED, apply, get, need, show, until, web, web_service, with_home, write
 
 
 def scenario():
@@ -17,7 +17,7 @@ def scenario():
         if version == 'bad': time.sleep(999)''', handle="if self.path == '/stream': time.sleep(999)")
     if CASE == 'stated':
         old_apply(web_service(QUICK, ', drain: 60s, replace: start-first'))
-        ship('web', '1', cli=PREVIOUS)
+        ship('web', '1', cli=RELEASED)
         upgrade_servers(), shut_down_host(), start('h1')
     else:
         apply(web_service(QUICK, ', drain: 60s'))

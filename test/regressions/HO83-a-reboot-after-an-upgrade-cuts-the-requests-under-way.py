@@ -1,4 +1,4 @@
-"""A host gets the new package, and is shut down while its supervisor is still of 0.3.0. `drain` kills that at once, and so cuts requests of 2 s.
+"""A host gets the new package, and is shut down while its supervisor is still of the last release. `drain` kills that at once, and so cuts requests of 2 s.
 Right: they are answered. In the control the supervisor is of the new version. Needs RELEASED."""
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -1,5 +1,5 @@
 """A start-first service with data has one event stream open, and short POSTs. A ship comes just after its agent's upgrade. The agent kills the
-supervisor of 0.3.0 in full traffic. Right: no POST fails. The control has no stream. Needs RELEASED."""
+supervisor of the last release in full traffic. Right: no POST fails. The control has no stream. Needs RELEASED."""
 import time
 
 from harness.hosts import HOST, QUICK, agent, background, load, main, released_host, ship, site, stop

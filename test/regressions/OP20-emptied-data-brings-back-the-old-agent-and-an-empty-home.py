@@ -1,4 +1,4 @@
-"""A fleet of 0.3.0 is upgraded by the changelog's steps. One host's --data is then emptied. The rolled-out agent was in there, so the package's runs, and starts
+"""A fleet of the last release is upgraded by the changelog's steps. One host's --data is then emptied. The rolled-out agent was in there, so the package's runs, and starts
 the program on an empty home. What that confirms vanishes at a later start. Right: the program has its home. The control installs the new binary on the host too.
 CASE=data has a `run.data`, and gives the agent another --data."""
 import shutil, time

@@ -1,4 +1,4 @@
-"""An agent of 0.3.0 has one folder as --identity and --data. After the upgrade all looks well, but its program with `run.data` never starts again.
+"""An agent of the last release has one folder as --identity and --data. After the upgrade all looks well, but its program with `run.data` never starts again.
 Right: it starts on its files, or the agent objects at once. The control has two folders."""
 import time
 

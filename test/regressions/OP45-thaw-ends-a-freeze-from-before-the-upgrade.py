@@ -1,4 +1,4 @@
-"""One operator freezes a service under 0.3.0. After the upgrade another freezes and thaws it, and so ends both freezes without a word.
+"""One operator freezes a service under the last release. After the upgrade another freezes and thaws it, and so ends both freezes without a word.
 Right: that needs --all. The control upgrades first."""
 from harness.operations import operator, released_fleet, service, ship, upgrade_in_turn
 from harness.rig import CONTROL, apply, main, must_fw, show

@@ -1,4 +1,4 @@
-"""After a restore, and before `keep`, a secret is set anew with --hold. It gets a lower version than the lost one that hosts have. A build takes it to all hosts, and is rolled back
+"""After a restore, and before `keep`, a secret is set anew. It gets a lower version than the lost one that hosts have. It reaches all hosts, and the next build is rolled back
 during its bake. Hosts return to the replaced value. Right: they keep the new one. The control sets the secret after `keep`."""
 import time
 
@@ -12,9 +12,10 @@ def scenario():
         secret(value), expect('b1 PW=' + value)
     restore()
     if CONTROL:
-        must_fw('keep', '--thaw'), print(secret('new', '--hold'))
+        must_fw('keep', '--thaw'), print(secret('new'))
     else:
-        print(secret('new', '--hold')), show('keep', '--thaw')
+        print(secret('new')), show('keep', '--thaw')
+    expect('b1 PW=new')
     apply(service(env='PW: {secret: PW}', bake='5m'), '--hold'), ship('b2', '--detach'), expect('b2 PW=new', ended=False), time.sleep(4)
     show('rollback', 'web', '--reason', 'bad')
     returned = ever('PW=leaked', 10)

@@ -3,15 +3,16 @@ Right: hosts stop the bad program, and the fix is not barred; or the order is re
 import time
 
 from harness.orders import served, service, ship
-from harness.rig import CONTROL, apply, main, must_fw, need, show, start_fleet
+from harness.rig import CONTROL, apply, main, must_fw, need, show, start_fleet, with_home
 
 LOCK = 'import fcntl; lock = open(os.environ["HOME"] + "/lock", "a"); fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)\n'
 HOG = LOCK + 'import threading; threading.Thread(target=fcntl.flock, args=(lock, fcntl.LOCK_EX), daemon=True).start()\n'
 
 
 def scenario():
+    with_home('data')
     hosts = start_fleet()
-    apply(service(', replace: start-first'))  # Otherwise the file in its home has the program stopped first.
+    apply(service(', replace: start-first'))
     ship(1, before=LOCK)
     bad = ship(2, before=HOG)
     time.sleep(3)

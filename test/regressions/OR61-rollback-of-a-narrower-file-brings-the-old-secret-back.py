@@ -19,7 +19,7 @@ def scenario():
     need(until(lambda: served()[1].startswith('b2'), 60), 'the second stage did not get the build')
     before = tell('before the abort')
     must_fw('abort', 'web', '--reason', 'bad build'), time.sleep(10)
-    return any('PW=new' in then and 'PW=old' in now for then, now in zip(before, tell('10 s later')))
+    return any('PW=new' in then and 'PW=old' in now for then, now in zip(before, tell('10 s later'), strict=True))
 
 
 main(scenario)

@@ -1,8 +1,8 @@
 """During an upgrade, a new leader takes a change of the bake time and of an approval, and dies. Under the old controller that follows, a colleague's older copy of the file takes both back with no refusal.
-Right: it is refused, as by either version alone (the control upgrades nobody). Give the binary of 0.3.0 as a second argument."""
-import json, os, sys, time
+Right: it is refused, as by either version alone (the control upgrades nobody). Needs RELEASED."""
+import json, os, time
 
-from harness.operations import CONTROLLERS, TWO_STAGES, fleet, service, start, stop
+from harness.operations import CONTROLLERS, TWO_STAGES, released_fleet, service, start, stop
 from harness.rig import BINARY, CONTROL, apply, fw, main, must_fw, need, show, until, write
 
 
@@ -11,9 +11,7 @@ def leader():
 
 
 def scenario():
-    need(len(sys.argv) > 2, 'give the binary of 0.3.0')
-    old = sys.argv[2]
-    fleet(old)
+    old = released_fleet()
     token = json.loads(must_fw('token', 'create', '--role', 'admin', '--json'))['token']
     must_fw('login', 'other', '--token', token, '--identity', os.path.abspath('other'))
     write('older.yaml', service('A: a', TWO_STAGES.replace(', approval: true', ''), bake='1s')), must_fw('apply', 'older.yaml')

@@ -1,4 +1,4 @@
-"""A commit's rollout brings a held secret, and is paused in its first wave. `rollback --secret` then sends the commit to every host.
+"""A secret is replaced, and then a commit's rollout is paused in its first wave. `rollback --secret` then sends the commit to every host.
 The control only pauses."""
 import json
 
@@ -15,7 +15,8 @@ def file(**rollout):
 def scenario():
     first = prepare()
     must_fw('secret', 'set', 'web', 'key', input='old-key-value'), apply(file()), live(first)
-    apply(file(waves=[33, 100], bake='5s')), must_fw('secret', 'set', 'web', 'key', '--hold', input='new-key-value')
+    must_fw('secret', 'set', 'web', 'key', input='new-key-value'), must_fw('watch', 'web', '--revision', '2')
+    apply(file(waves=[33, 100], bake='5s'))
     land('doubtful', doubt=1)
     need(until(lambda: ever(lambda files: 'doubt' in files), 30), 'no wave opened')
     order('pause', 'web')

@@ -23,7 +23,7 @@ def scenario():
     first = merge('Begin')
     must('git', 'clone', '-q', address, 'clone'), must('bash', '-ec', fetch, cwd='clone')
     need(open('clone/version').read() == 'apples 3\n', 'the command does not work in a clone')
-    follow(address, (f'git remote add origin {address}; ' if CONTROL else '') + fetch + '; ' + COPY)
+    follow(address, (f'git remote add origin {address}; ' if CONTROL else '') + fetch + '; ' + COPY, submodules='omit', lfs='omit')
     need(reaches(first, ['live', 'failed', 'held'], 60), 'the commit was not judged')
     show('where', first)
     return serving(hosts) != ['apples 3'] * 3

@@ -8,12 +8,12 @@ from harness.rig import CASE, CONTROL, apply, main, must, show, start_fleet, wri
 
 
 def scenario():
-    hosts = start_fleet()
+    start_fleet()
     layers = [shell_layer()]
     one = image('saved', layers, {'Cmd': ['/bin/sleep', '9999']})
     manifest = json.load(open('saved/blobs/' + one['digest'].replace(':', '/')))
     path = lambda described: 'blobs/' + described['digest'].replace(':', '/')
-    write('saved/manifest.json', json.dumps([{'Config': path(manifest['config']), 'RepoTags': ['shop:1'], 'Layers': [path(l) for l in manifest['layers']]}]))
+    write('saved/manifest.json', json.dumps([{'Config': path(manifest['config']), 'RepoTags': ['shop:1'], 'Layers': [path(one) for one in manifest['layers']]}]))
     statement = blob('saved', '', {'_type': 'https://in-toto.io/Statement/v0.1'}) | {'mediaType': 'application/vnd.in-toto+json'}
     unknown = blob('saved', 'config.v1+json', {'architecture': 'unknown', 'os': 'unknown', 'rootfs': {'type': 'layers', 'diff_ids': [statement['digest']]}})
     attestation = blob('saved', 'manifest.v1+json', {'schemaVersion': 2, 'config': unknown, 'layers': [statement]})

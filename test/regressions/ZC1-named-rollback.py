@@ -18,7 +18,8 @@ def strike(names, how):
 def scenario():
     fleet(), apply(service()), ship('b1'), build('b3')
     colleague, first = operator('colleague', 'deploy'), leader()
-    ship('b2'); ORDER.extend(['--rollout', json.loads(must_fw('history', 'web', '--json'))['rollouts'][0]['id']])
+    ship('b2')
+    ORDER.extend(['--rollout', json.loads(must_fw('history', 'web', '--json'))['rollouts'][0]['id']])
     rollback = subprocess.Popen([BINARY, *ORDER])
     time.sleep(0.3)
     if CASE:

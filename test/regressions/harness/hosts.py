@@ -9,18 +9,18 @@ import subprocess
 import textwrap
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any
 
 from harness import rig
 from harness.images import image, layer, shell_layer
 from harness.rig import (
-    BINARY, Json, PREVIOUS, PYTHON, RELEASED, add_to_run, apply, fw, get, must, must_fw, need, private_etc, processes, run, show, until, web, write,
+    BINARY, Json, PYTHON, RELEASED, add_to_run, apply, fw, get, must, must_fw, need, private_etc, processes, run, show, until, web, write,
 )
 
 HOST = '127.0.7.31'
 QUICK = 'rollout: {waves: [100], bake: 0s}\n'
-nodes: dict[str, tuple[subprocess.Popen[bytes], Sequence[str]]] = {}  # by name: the process, and its arguments
+nodes: dict[str, tuple[subprocess.Popen[bytes], tuple[str, ...]]] = {}  # by name: the process, and its arguments
 
 
 def start(name: str, *args: str, binary: str | None = None, **env: Any) -> None:
@@ -49,7 +49,7 @@ def servers(binary: str | None = None) -> None:
 def token(binary: str, *flags: str) -> str:
     def ask() -> str | None:
         done = subprocess.run([binary, 'token', 'create', *flags], text=True, capture_output=True)
-        return done.returncode == 0 and done.stdout.strip()
+        return done.stdout.strip() if done.returncode == 0 else None
     found = until(ask, 60)
     need(found, 'no token could be made')
     return found
@@ -70,9 +70,9 @@ def small_fleet(*flags: str, **more: Any) -> None:
 
 
 def old_fleet() -> None:
-    need(PREVIOUS, 'PREVIOUS must name the binary of 0.2.0')
-    servers(PREVIOUS)
-    agent(binary=PREVIOUS, cli=PREVIOUS)
+    need(RELEASED, 'set RELEASED to the binary of the last release')
+    servers(RELEASED)
+    agent(binary=RELEASED, cli=RELEASED)
 
 
 def upgrade_servers() -> None:
@@ -117,7 +117,7 @@ def try_apply(text: str, *flags: str) -> bool:
 
 def old_apply(text: str) -> None:
     write('service.yaml', text)
-    must(PREVIOUS, 'apply', 'service.yaml')
+    must(RELEASED, 'apply', 'service.yaml')
 
 
 def program_log(service: str, lines: int = 8) -> None:
@@ -196,7 +196,7 @@ def saver(seconds: Any, hangs: str = '') -> None:
         ''')
 
 
-def saver_service(run_more: str = '', more: Json = QUICK) -> str:
+def saver_service(run_more: str = '', more: str = QUICK) -> str:
     return f'name: db\nrun: {{command: {PYTHON} store.py, listen: ":6379", data: db, replace: stop-first{run_more}}}\n' + more
 
 
@@ -299,8 +299,8 @@ def stays_down(seconds: float = 60) -> bool:
 
 
 def released_host() -> None:
-    """Starts servers of the binary under test, and an agent of 0.3.0."""
-    need(RELEASED, 'set RELEASED to the binary of 0.3.0')
+    """Starts servers of the binary under test, and an agent of the last release."""
+    need(RELEASED, 'set RELEASED to the binary of the last release')
     servers()
     agent(binary=RELEASED)
 

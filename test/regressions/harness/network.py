@@ -30,7 +30,7 @@ class Fleet(fleet.Fleet):
     def _watch(self, controller: str) -> None:
         pass
 
-    def fact(self, promise: str, holds: object, what: str, conflict: Any = None) -> bool:
+    def fact(self, promise: str, holds: object, what: str, conflict: Any = None) -> object:
         need(holds, what)
         return holds
 

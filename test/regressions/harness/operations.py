@@ -98,12 +98,6 @@ def restore(lost: bool = True, controllers: Sequence[str] = CONTROLLERS, flags: 
     time.sleep(5)  # Relays and stores connect.
 
 
-def old_fleet() -> None:
-    """Starts a fleet of the previous release."""
-    need(os.environ.get('PREVIOUS'), 'set PREVIOUS to the binary of 0.2.0')
-    fleet(os.environ['PREVIOUS'])
-
-
 def upgrade_servers() -> None:
     """Takes the changelog's steps for the servers and the command line."""
     stop(*CONTROLLERS)
@@ -165,8 +159,8 @@ def idle(name: str = 'web') -> bool:
 
 def expect(*wanted: str, ended: bool = True, port: int = 8080) -> None:
     """Waits until the hosts serve this: one text for all, or one for each."""
-    wanted = list(wanted) * (3 // len(wanted))
-    need(until(lambda: served(port) == wanted and (not ended or idle()), 60), f'expected {wanted}, and got {served(port)}')
+    each = list(wanted) * (3 // len(wanted))
+    need(until(lambda: served(port) == each and (not ended or idle()), 60), f'expected {each}, and got {served(port)}')
 
 
 def settle(seconds: float = 8) -> None:
@@ -230,7 +224,7 @@ def reboot(host: str) -> None:
 
 def findings(*flags: str) -> list[Json]:
     """Returns what `doctor` warns of, or calls a problem."""
-    line = next((line for line in fw('doctor', '--json', *flags)[1].splitlines() if '"findings"' in line), None)
+    line = next((line for line in fw('doctor', '--json', *flags)[1].splitlines() if '"findings"' in line), '')
     need(line, '`doctor` gave no findings')
     return [f for f in json.loads(line)['findings'] if f['level'] in ('warning', 'PROBLEM')]
 
@@ -240,9 +234,9 @@ def upgrade_agents() -> None:
 
 
 def released_fleet() -> str:
-    """Starts a fleet of 0.3.0, whose binary is $RELEASED."""
+    """Starts a fleet of the last release, whose binary is $RELEASED."""
     old = RELEASED
-    need(old, 'set RELEASED to the binary of 0.3.0')
+    need(old, 'set RELEASED to the binary of the last release')
     fleet(old)
     return old
 
@@ -309,7 +303,7 @@ def patient(**keys: Any) -> str:
 def lacks(word: str, when: str) -> bool:
     found = words(when)
     need(found is not None, 'the program does not serve')
-    return word not in found
+    return word not in (found or [])
 
 
 def add_user(name: str) -> None:

@@ -68,7 +68,7 @@ class GitServer:
                 server.sent += len(text)
                 self.send_response(status)
                 for k, v in {**headers, 'Content-Length': len(text)}.items():
-                    self.send_header(k, v)
+                    self.send_header(k, str(v))
                 self.end_headers()
                 self.wfile.write(text)
             do_GET = do_POST = any

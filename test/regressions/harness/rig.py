@@ -25,10 +25,9 @@ BINARY = os.path.abspath(sys.argv[1]) if len(sys.argv) > 1 else ''
 CONTROL = bool(os.environ.get('CONTROL'))
 CASE = os.environ.get('CASE', '')
 SOURCE = os.path.abspath(os.path.join(os.path.dirname(__file__), '..', '..', '..'))  # the checkout
-PREVIOUS = os.environ.get('PREVIOUS', '')
-RELEASED = os.environ.get('RELEASED', '')
+RELEASED = os.environ.get('RELEASED') and os.path.abspath(os.environ['RELEASED']) or ''  # the binary of the last release
 # The variables that reach a script in its namespaces.
-PASSED_ON = ['CONTROL', 'CASE', 'PREVIOUS', 'RELEASED']
+PASSED_ON = ['CONTROL', 'CASE']
 # How a scenario's process exits. Python's own failures exit with 1, and must not pass for either.
 GONE, SHOWS = 10, 11
 
@@ -72,11 +71,6 @@ def run(*args: str, timeout: float = 150, **more: Any) -> tuple[int, str]:
     def once() -> tuple[int, str]:
         done = subprocess.run(args, text=True, errors='replace', stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=timeout, **more)
         return done.returncode, done.stdout.strip()
-    if args[:3] == (BINARY, 'secret', 'set') and '--hold' in args:
-        code, text = once()
-        if code:
-            raise Refused(text)
-        return code, text
     if args[:2] != (BINARY, 'apply') or not os.path.isfile(args[2]):
         return once()
     if HOME_KEYS:
@@ -256,9 +250,9 @@ def main(scenario: Callable[[], Any]) -> None:
         print(f'run as root: {sys.argv[0]} PATH-OF-FLEETWAVE')
         sys.exit(2)
     if os.getpid() != 1:
-        work = tempfile.mkdtemp(prefix='fw-')
+        work = tempfile.mkdtemp(prefix='fw-', dir='/var/lib')  # Programs must see it, and each service has its own /tmp.
         os.chmod(work, 0o755)
-        env = {'PATH': '/usr/sbin:/usr/bin:/sbin:/bin:' + os.environ['PATH'], 'HOME': work, 'TMPDIR': work, 'LANG': 'C.UTF-8'}
+        env = {'PATH': '/usr/sbin:/usr/bin:/sbin:/bin:' + os.environ['PATH'], 'HOME': work, 'TMPDIR': work, 'LANG': 'C.UTF-8', 'RELEASED': RELEASED}
         env |= {name: os.environ[name] for name in PASSED_ON if name in os.environ}
         code = subprocess.call(['unshare', '--net', '--mount', '--pid', '--kill-child', '--mount-proc', sys.executable, '-Bu',
                                 os.path.abspath(sys.argv[0]), BINARY, *sys.argv[2:]], cwd=work, env=env)
@@ -266,6 +260,8 @@ def main(scenario: Callable[[], Any]) -> None:
         sys.exit({GONE: 0, SHOWS: 1}.get(code, 2))
 
     def prepared() -> Any:
+        must('mount', '-t', 'tmpfs', '-o', 'mode=755', 'work', os.getcwd())
+        os.chdir(os.getcwd())
         must('ip', 'link', 'set', 'lo', 'up')
         must('mount', '-t', 'tmpfs', '-o', 'mode=755', 'run', '/run')
         return scenario()

@@ -192,7 +192,7 @@ def bucket(name: str, port: int) -> tuple[list[str], Line]:
     return ['--bucket', f's3://builds?region=us-east-1&endpoint=http://127.0.0.1:{port + 1}&use_path_style=true'], Line(port + 1, port)
 
 
-def source_service(more: Json = QUICK, source_more: str = '', change: Callable[[str], str] = str, **program: Any) -> str:
+def source_service(more: str = QUICK, source_more: str = '', change: Callable[[str], str] = str, **program: Any) -> str:
     """Makes a repository whose folder `app` is the build, and applies a service that follows it."""
     origin = repository()
     web('src/app', '1', **program)

@@ -110,7 +110,7 @@ def begin(hosts: int = 1, **settings: Any) -> str:
     return live(first)
 
 
-def served(host: str = -1, port: int = 8080) -> Json:
+def served(host: int = -1, port: int = 8080) -> Json:
     code, text, _ = get(HOSTS[host], port=port)
     return json.loads(text) if code == 200 else {}
 

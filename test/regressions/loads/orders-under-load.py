@@ -1,4 +1,4 @@
-"""Random orders of an operator, beside a program that saves only as it stops. CASE is the seed; one that begins with `old` starts from 0.3.0."""
+"""Random orders of an operator, beside a program that saves only as it stops. CASE is the seed; one that begins with `old` starts from the last release."""
 
 import os, random, subprocess, sys, threading, time
 

@@ -1,4 +1,4 @@
-"""Upgrades a fleet of 0.3.0 by the changelog's steps, rotates its keys and replaces a controller, while clients write and an operator ships.
+"""Upgrades a fleet of the last release by the changelog's steps, rotates its keys and replaces a controller, while clients write and an operator ships.
 Checks that every confirmed write is there, that no ending changes, and that hosts serve what has succeeded."""
 import contextlib, os, sys, threading, time
 
@@ -40,7 +40,7 @@ def scenario():
                     wrong.append(('served', version, served()))
                 with contextlib.suppress(NotStaged):
                     for r in history(name):
-                        ending = {field: value for field, value in r.get('ending', {}).items() if value != []}  # 0.3.0 lacks some lists.
+                        ending = {field: value for field, value in r.get('ending', {}).items() if value != []}  # the last release lacks some lists.
                         if ending and endings.setdefault(r['id'], ending) != ending:
                             wrong.append(('ending', endings[r['id']], ending))
 

@@ -1,13 +1,13 @@
-"""A host was relabelled by 0.2.0 after the backup. After the upgrade and a restore it gets its old labels back, and stops the service that it had joined.
+"""A host was relabelled by the last release after the backup. After the upgrade and a restore it gets its old labels back, and stops the service that it had joined.
 Right: it keeps the labels in its certificate, and its programs."""
 import time
 
-from harness.operations import AGENTS, backup, expect, old_fleet, restore, service, ship, start, stop, tell, upgrade_servers
+from harness.operations import AGENTS, backup, expect, released_fleet, restore, service, ship, start, stop, tell, upgrade_servers
 from harness.rig import CONTROL, apply, main, must_fw, show
 
 
 def scenario():
-    old_fleet()
+    released_fleet()
     label = lambda host: must_fw('hosts', 'label', host, '--set', 'tier=web')
     label(AGENTS[0]), apply(service(more='hosts: {tier: web}')), ship('b1'), backup()
     if CONTROL:
