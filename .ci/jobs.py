@@ -39,6 +39,13 @@ class Result:
         return (self.logs / "output").read_text(errors="replace")
 
 
+def busy_seconds(cores: list[int]) -> float:
+    """Reads the cores' own counters, which unlike those of a process include its orphans."""
+    rows = {name: ticks for name, *ticks in map(str.split, Path("/proc/stat").read_text().splitlines())}
+    user, nice, system, interrupts, soft_interrupts = 0, 1, 2, 5, 6
+    return sum(int(rows[f"cpu{core}"][i]) for core in cores for i in (user, nice, system, interrupts, soft_interrupts)) / os.sysconf("SC_CLK_TCK")
+
+
 def run_one(job: Job, cores: list[int], logs: Path, scratch: Path) -> Result:
     logs.mkdir(parents=True)
     tmp = scratch / logs.name
@@ -49,13 +56,11 @@ def run_one(job: Job, cores: list[int], logs: Path, scratch: Path) -> Result:
         command = [str(ROOT / ".ci/isolate"), str(tmp) if job.on_disk else "memory", *command]
         env["GOPROXY"] = "off"
     command = ["taskset", "-c", ",".join(map(str, cores)), "timeout", "--verbose", "--signal=KILL", str(TIME_LIMIT), *command]
-    began = time.monotonic()
+    began, busy = time.monotonic(), busy_seconds(cores)
     with open(logs / "output", "w") as output:
-        child = subprocess.Popen(command, cwd=ROOT, env=env, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
-        _, status, usage = os.wait4(child.pid, 0)
-    child.returncode = os.waitstatus_to_exitcode(status)
+        exit_code = subprocess.call(command, cwd=ROOT, env=env, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
     shutil.rmtree(tmp, ignore_errors=True)
-    return Result(job, logs, child.returncode, time.monotonic() - began, usage.ru_utime + usage.ru_stime, cores)
+    return Result(job, logs, exit_code, time.monotonic() - began, busy_seconds(cores) - busy, cores)
 
 
 def run_all(jobs: list[Job], logs: Path, scratch: Path) -> Iterator[Result]:

@@ -14,6 +14,7 @@ RESULT_LINES = {
 }
 OWN_ERROR = r"DATA RACE|^panic: |_test\.go:\d+: "
 ERROR_LINE = OWN_ERROR + r"|(?<!--- )FAIL: |VIOLATION|HARNESS ERROR|: FAIL, "
+ERROR_LINES = 3  # An error often goes on in the next lines.
 WIDTH = 500
 
 
@@ -27,7 +28,7 @@ class Report:
 def explain(title: str, lines: list[str]) -> list[str]:
     """Gives the end of a failure's output, and then its errors, which a long log would bury."""
     lines = [line[:WIDTH] for line in lines if line.strip() and not line.startswith("=== ")]
-    errors = [line for line in lines if re.search(ERROR_LINE, line)]
+    errors = ["\n".join(lines[i:i + ERROR_LINES]) for i, line in enumerate(lines) if re.search(ERROR_LINE, line)]
     return [f"---- {title}", *lines[-40:], *([f"---- The errors of {title}", *errors[:5], *errors[5:][-5:]] if errors else [])]
 
 
