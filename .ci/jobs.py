@@ -75,8 +75,7 @@ def run_all(jobs: list[Job], logs: Path, scratch: Path) -> Iterator[Result]:
         except Exception as error:
             ended.put(error)
 
-    # Jobs of a single core come last, where they fill the gaps that the others leave.
-    waiting = list(enumerate(sorted(jobs, key=lambda job: -job.expected_seconds * min(job.cores, 2))))
+    waiting = list(enumerate(sorted(jobs, key=lambda job: -job.expected_seconds)))
     while waiting or running:
         while waiting and (wanted := min(waiting[0][1].cores, total)) <= len(free):
             number, job = waiting.pop(0)

@@ -11,12 +11,13 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import costs
 import jobs
 import plan
 import report
 
 LOGS = jobs.ROOT / "out/ci"
-SECONDS = jobs.ROOT / ".ci/seconds.tsv"  # It only decides what runs when. A run leaves a newer one among its logs.
+COSTS = jobs.ROOT / ".ci/costs.tsv"  # A run leaves a newer one among its logs.
 
 
 def elapsed() -> str:
@@ -35,21 +36,22 @@ def prepare(steps: list[str], scratch: Path) -> None:
         list(pool.map(run, steps))
 
 
-def run(queue: list[jobs.Job], seconds: dict[str, float], scratch: Path) -> int:
+def run(queue: list[jobs.Job], known: dict[str, costs.Cost], scratch: Path) -> int:
     counts: dict[str, Counter[str]] = defaultdict(Counter)  # by part
     failures: list[str] = []
     for result in jobs.run_all(queue, LOGS, scratch):
         job, found = result.job, report.read(result)
+        busy = result.processor_seconds / result.seconds
         print(f"{elapsed()} {'FAIL' if found.explanation else 'ok  '} {job.name}: {result.seconds:.0f} s, "
-              f"using {result.processor_seconds / result.seconds:.1f} of {len(result.cores)} cores", flush=True)
+              f"using {busy:.1f} of {len(result.cores)} cores", flush=True)
         counts[job.part].update(found.counts, jobs=1, core_seconds=round(result.seconds * len(result.cores)), seconds=round(result.seconds))
         if found.explanation:
             failures += [f"==== What failed in {job.name}. Its logs are in {result.logs}", *found.explanation]
             (result.logs / "failure").write_text("\n".join(found.explanation) + "\n")
         else:
-            seconds |= found.seconds
+            known |= {name: costs.Cost(seconds, busy) for name, seconds in found.seconds.items()}
             shutil.rmtree(result.logs)
-    (LOGS / SECONDS.name).write_text("".join(f"{name}\t{max(1, round(took))}\n" for name, took in sorted(seconds.items())))
+    costs.write(LOGS / COSTS.name, known)
 
     print(f"\n{'part':14}{'jobs':>6}{'seconds':>9}{'core-seconds':>14}{'passed':>8}{'failed':>8}")
     for part, c in sorted(counts.items()):
@@ -69,10 +71,10 @@ def main(options: argparse.Namespace, scratch: Path) -> int:
     os.environ.update(CGO_ENABLED="0", GOFLAGS=plan.make_variable("GOFLAGS"), KEEP_VISIBLE=":".join([str(jobs.ROOT), str(scratch), *go_folders]))
     if not options.patterns and not options.list:
         prepare(["tools", "programs", "previous", "race", "nobody"], scratch)
-    seconds = {name: float(took) for name, took in (line.split("\t") for line in SECONDS.read_text().splitlines())}
+    known = costs.read(COSTS)
     suites = list(plan.suites(scratch / "as-nobody"))
     names = {suite.name(test) for suite in suites for test in suite.tests}
-    queue = [job for suite in suites for job in suite.jobs(seconds, wanted)] * options.repeat
+    queue = [job for suite in suites for job in suite.jobs(known, wanted)] * options.repeat
     if options.list:
         print(*sorted(filter(wanted, names)), sep="\n")
         return 0
@@ -81,7 +83,7 @@ def main(options: argparse.Namespace, scratch: Path) -> int:
     if options.patterns:
         prepare(["tools", "programs", "previous", *{job.part for job in queue} & {"race", "nobody"}], scratch)
     shutil.rmtree(LOGS, ignore_errors=True)
-    return run(queue, {name: took for name, took in seconds.items() if name in names}, scratch)
+    return run(queue, {name: cost for name, cost in known.items() if name in names}, scratch)
 
 
 if __name__ == "__main__":

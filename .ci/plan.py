@@ -6,13 +6,13 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from costs import UNKNOWN, Cost
 from jobs import ROOT, Job
 
 MODULE = "github.com/fleetwave/fleetwave/"
 FLEET_CORES = 4  # for a job whose tests start fleets, however many it runs at once
 JOB_SECONDS = 240  # A suite is divided into jobs of about this length.
-UNKNOWN_SECONDS = 60  # for a test that seconds.tsv does not have
-SMALL_PACKAGE_BYTES = 12_000  # of tests. One core does for such a package.
+SPARE_CORES = 0.7  # A package gets at least this much more than it keeps busy on average.
 
 # The detector cannot see into the programs that the first three build and drive. The others play each run on one goroutine.
 NO_RACE = r"cmd/fleetwave-lab|examples|deploy|internal/control/(state|rollout)|internal/lab/explore|test/model"
@@ -22,7 +22,7 @@ PURE = r"internal/control/(state|rollout)"
 DEPENDS_ON_CONFIGURATION = r"Gete?uid|exec\.Command|testing\.Short|t\.Skip|devtest\.|supervisortest\.|oidctest\.|unix\.|go:build"
 ABOUT_DISKS = r"internal/(distribution/(artifact|cache|store)|control/consensus|support/atomicfile|host/volume)"
 # Each test of these starts a fleet, so they are divided into jobs. The number says how many run at once in a job.
-DIVIDED = {"cmd/fleetwave": 4, "cmd/fleetwave-lab": 1, "examples": 3, "deploy": 3, "internal/lab/breakin": 3}
+DIVIDED = {"cmd/fleetwave": 6, "cmd/fleetwave-lab": 1, "examples": 3, "deploy": 3, "internal/lab/breakin": 3}
 # These scenarios of the lab leave a revert only a few seconds to spare.
 NEED_MORE_CORES = r"TestOnlyTheBadCommitIsBlamedAmidIncidents|TestACulpritIsNamedAmongBuildsThatCIPublishesOutOfOrder"
 
@@ -34,7 +34,7 @@ class Suite:
     prefix: str  # of its tests' names, after the part
     tests: list[str]  # or the one name "", if it cannot be divided
     command: Callable[[list[str]], list[str]]
-    cores: int = FLEET_CORES
+    cores: int | None = FLEET_CORES  # With None, they follow from its cost.
     at_once: int = 1
     on_disk: bool = False
     isolated: bool = True
@@ -43,9 +43,9 @@ class Suite:
     def name(self, test: str = "") -> str:
         return "/".join(filter(None, [self.part, self.prefix, test]))
 
-    def jobs(self, seconds: dict[str, float], wanted: Callable[[str], bool]) -> Iterator[Job]:
+    def jobs(self, costs: dict[str, Cost], wanted: Callable[[str], bool]) -> Iterator[Job]:
         """Tests of a like length share a job, so that its cores do not idle while the last of them ends."""
-        times = {test: seconds.get(self.name(test), UNKNOWN_SECONDS) for test in self.tests if wanted(self.name(test))}
+        times = {test: costs.get(self.name(test), UNKNOWN).seconds for test in self.tests if wanted(self.name(test))}
         left = sorted(times, key=lambda test: -times[test])
         while left:
             lanes, tests = [0.0] * self.at_once, list[str]()
@@ -56,7 +56,10 @@ class Suite:
                     tests.append(test)
                     left.remove(test)
             name = self.name(tests[0]) + (f" and {len(tests) - 1} more" if tests[1:] else "")
-            cores = min(self.cores, max(2, math.ceil(self.cores * len(tests) / self.at_once)))
+            if self.cores:
+                cores = min(self.cores, max(2, math.ceil(self.cores * len(tests) / self.at_once)))
+            else:
+                cores = min(FLEET_CORES, max(2, math.ceil(costs.get(name, UNKNOWN).busy_cores + SPARE_CORES)))
             yield Job(self.part, name, [self.name(test) for test in tests], self.command(tests), cores, max(lanes),
                       self.on_disk, self.isolated, self.may_skip)
 
@@ -84,7 +87,7 @@ def any_of(names: list[str]) -> str:
 
 def divided_suites(part: str, package: str) -> Iterator[Suite]:
     race = part == "race"
-    at_once = math.ceil(DIVIDED[package] * (0.6 if race else 1))
+    at_once = math.ceil(DIVIDED[package] * (0.5 if race else 1))
     tests = [name for name in lines("go", "test", "-vet=off", "-list", ".", f"./{package}") if re.match("Test|Example|Fuzz", name)]
     if "TestScripts" in tests:
         tests.remove("TestScripts")
@@ -109,9 +112,8 @@ def go_suites() -> Iterator[Suite]:
             if package in DIVIDED:
                 yield from divided_suites(part, package)
                 continue
-            cores = FLEET_CORES if long or "t.Parallel()" in source else 2 if len(source) > SMALL_PACKAGE_BYTES else 1
             pattern = long_tests if re.fullmatch(PURE, package) else ""
-            yield Suite(part, package, [""], fixed(*go_test(package, part == "race", cores + 1, pattern)), cores,
+            yield Suite(part, package, [""], fixed(*go_test(package, part == "race", 5, pattern)), cores=None,
                         on_disk=on_disk, may_skip=part == "race" and root)
 
 
@@ -124,10 +126,10 @@ def outside(check: str, *flags: str) -> Callable[[list[str]], list[str]]:
 
 def outside_suites() -> Iterator[Suite]:
     threads = {name: int(count) for name, count in map(str.split, lines("test/check/fleet/run.py", "-", "--ci", "--list"))}
-    for least, most, cores, at_once in (0, 330, FLEET_CORES, 4), (330, 1000, FLEET_CORES, 2), (1000, math.inf, 3 * FLEET_CORES, 1):
+    for least, most, cores, at_once in (0, 330, FLEET_CORES, 5), (330, 1000, FLEET_CORES, 2), (1000, math.inf, 3 * FLEET_CORES, 1):
         names = [name for name, count in threads.items() if least < count <= most]
         yield Suite("check-fleet", "", names, outside("fleet", "--threads", "10000", "--jobs", str(at_once)), cores, at_once)
-    yield Suite("check-trains", "", lines("test/check/trains/run.py", "-", "--ci", "--list"), outside("trains", "--jobs", "4"), at_once=4)
+    yield Suite("check-trains", "", lines("test/check/trains/run.py", "-", "--ci", "--list"), outside("trains", "--jobs", "6"), at_once=6)
 
 
 def suites(as_nobody: Path) -> Iterator[Suite]:
@@ -138,6 +140,6 @@ def suites(as_nobody: Path) -> Iterator[Suite]:
         command = fixed(str(as_nobody), "make", "-s", target, "TESTFLAGS=-count=1 -json")
         yield Suite("nobody", f"make {target}", [""], command, 6, may_skip=True)
     bugs = sorted(page.parent.name for page in (ROOT / "test/knownbugs").glob("*/README.md"))
-    yield Suite("known-bugs", "", bugs, lambda some: ["test/knownbugs/run", "--built", "--jobs", "3", "--logs", "{logs}", *some], at_once=3)
+    yield Suite("known-bugs", "", bugs, lambda some: ["test/knownbugs/run", "--built", "--jobs", "4", "--logs", "{logs}", *some], at_once=4)
     yield from go_suites()
     yield from outside_suites()
