@@ -143,3 +143,16 @@ func TestNoRollbackLeadsToTheBuildOfAServiceThatWasDeletedAfterTheBackup(t *test
 	}))
 	rejected(l, rollbackBy(&api.RollbackRequest{Rollout: l.Svc().Stable().Rollout}), "no earlier good build")
 }
+
+func TestARecordThatAnOlderKeepHasLeftLeadsToNoBuildThatNobodyHas(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	unnamed := l.Svc().Stable()
+	kept(l, restoredAfter(l, func() { shipMany(l, "later", 5) }))
+	inNoStore(l, "v1")
+	undoStable(l)
+	svc := l.Svc()
+	svc.Stages[0].Good = append(svc.Stages[0].Good, unnamed)
+	svc.Rollout(svc.Stable().Rollout).Reason = "the releases before it are not known"
+	rejected(l, rollbackBy(&api.RollbackRequest{Rollout: svc.Stable().Rollout}), "no store has")
+}
