@@ -90,6 +90,15 @@ func TestACommitWhoseRequestsFailIsCaughtOnTheCanaries(t *testing.T) {
 	for _, args := range []string{"rm -rq out", "-c user.name=a -c user.email=a@example.com commit --amend --allow-empty -m empty"} {
 		devtest.Run(t, "git", append([]string{"-C", f.repository()}, strings.Fields(args)...)...)
 	}
+	tip := strings.TrimSpace(devtest.Run(t, "git", "-C", f.repository(), "rev-parse", "HEAD"))
+	eventually(t, "the rewritten branch is accepted", func() bool {
+		_, err := f.api.AcceptTip(t.Context(), &api.CommitOrder{Service: service, Commit: tip})
+		return err == nil
+	})
+	eventually(t, "the failing commit is dropped", func() bool {
+		found, _ := f.api.GetCommit(t.Context(), &api.GetCommitRequest{Service: service, Commit: commit})
+		return found.GetCommit().GetDropped()
+	})
 	must(t, f.settle(t.Context(), "sound"))
 
 	// This rollout's only wave is its last, so the canaries are the only hosts left on the stable build.
