@@ -36,10 +36,17 @@ func (rs *releases) homeOf(r *api.Release) api.Run_Home {
 		return stated
 	case rs.keepsHomeUnasked() || isThrough(r, rs.goal.GetDataHomeThrough()):
 		return api.Run_HOME_DATA
-	case r.GetRun().GetHome() == api.Run_HOME_UNSPECIFIED && isThrough(r, rs.memory.FormerHome.GetThrough()):
+	case r.GetRun().GetHome() == api.Run_HOME_UNSPECIFIED && rs.keepsFormerHome(r):
 		return api.Run_HOME_UNSPECIFIED
 	}
 	return stated
+}
+
+// keepsFormerHome is true also of the stable release with newer secrets, so that a rotation changes nothing else for its program.
+func (rs *releases) keepsFormerHome(r *api.Release) bool {
+	through, stable := rs.memory.FormerHome.GetThrough(), rs.stable()
+	return isThrough(r, through) || stable != nil && isThrough(stable, through) && stable.Build == r.GetBuild() &&
+		proto.Equal(fleet.WithoutVersions(stable.Run), fleet.WithoutVersions(r.Run))
 }
 
 func isThrough(r *api.Release, sequence uint64) bool {
