@@ -366,7 +366,7 @@ func TestAnUnprivilegedProgramCanReachNeitherKeysNorSupervisor(t *testing.T) {
 	socket := filepath.Join(r.dir, socketName)
 	r.expect("/self", "uid 65534")
 	r.expect("/read?"+filepath.Join(open, "key.pem"), "permission denied")
-	r.expect(fmt.Sprintf("/read?/proc/%d/environ", r.supervisorPID()), "permission denied")
+	r.expect(fmt.Sprintf("/read?/proc/%d/environ", r.supervisorPID()), "no such file") // It sees only its own user's processes.
 	r.expect("/dial?"+socket, "permission denied")
 	// Even if someone opens the folder up, the supervisor hangs up.
 	if err := errors.Join(os.Chmod(r.dir, 0o755), os.Chmod(socket, 0o777)); err != nil {
