@@ -176,7 +176,7 @@ def stolen_host_key(f):
     f.apply()
     f.settle("first")
     for thief in f.spares:
-        shutil.copytree("keys/h1", f"keys/{thief}")
+        shutil.copytree("keys/h1", f"keys/{thief}", symlinks=True)
         f.args[thief] = f.args["h1"]
         f.may_exit.add(thief), f.fault("steal the key of h1", thief), f.start(thief)
     f.power_off("h2")

@@ -109,8 +109,10 @@ def data(f):
     storm.calm(r)
     f.reboot(*f.hosts[:2]), f.strike("h3", "program")
     run_with("its-own-user", user="")
-    run_with("another-folder", data="other")
-    run_with("no-folder", data="")
+    for folder in ["other", ""]:
+        moved = f.get("GetService", service="app")["service"]
+        moved["run"]["data"] = folder
+        f.fact("D73", not f.order("ApplyService", service=moved), f"a file that makes run.data {folder!r} was accepted")
     run_with("the-first-folder")
     code, answer = f.cli("upgrade", f.agent("agent"), "--waves", "100", "--bake", "2s", version="agent")
     f.fact("D66", code == 0, f"an upgrade exits with {code}: {answer}")
