@@ -4931,7 +4931,7 @@ type Rollout struct {
 	SettingsWithheld bool   `protobuf:"varint,51,opt,name=settings_withheld,json=settingsWithheld,proto3" json:"settings_withheld,omitempty"`
 	// In the first stage: the revisions whose changes it brings.
 	Revisions []uint32 `protobuf:"varint,52,rep,packed,name=revisions,proto3" json:"revisions,omitempty"`
-	// The revisions of the secrets that hosts have kept, although an operator has ended it.
+	// Deprecated: Marked as deprecated in fleet.proto.
 	KeptRevisions []uint32 `protobuf:"varint,590,rep,packed,name=kept_revisions,json=keptRevisions,proto3" json:"kept_revisions,omitempty"`
 	// The leader started it, to bring new settings to the stable build.
 	SettingsOnly bool `protobuf:"varint,90,opt,name=settings_only,json=settingsOnly,proto3" json:"settings_only,omitempty"`
@@ -5126,6 +5126,7 @@ func (x *Rollout) GetRevisions() []uint32 {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *Rollout) GetKeptRevisions() []uint32 {
 	if x != nil {
 		return x.KeptRevisions
@@ -7815,7 +7816,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfallback\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\"=\n" +
 	"\vPermitScope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\xfd\b\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\x81\t\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -7841,8 +7842,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\alost_ms\x18\x1e \x01(\x03R\x06lostMs\x12+\n" +
 	"\x11settings_revision\x182 \x01(\rR\x10settingsRevision\x12+\n" +
 	"\x11settings_withheld\x183 \x01(\bR\x10settingsWithheld\x12\x1c\n" +
-	"\trevisions\x184 \x03(\rR\trevisions\x12&\n" +
-	"\x0ekept_revisions\x18\xce\x04 \x03(\rR\rkeptRevisions\x12#\n" +
+	"\trevisions\x184 \x03(\rR\trevisions\x12*\n" +
+	"\x0ekept_revisions\x18\xce\x04 \x03(\rB\x02\x18\x01R\rkeptRevisions\x12#\n" +
 	"\rsettings_only\x18Z \x01(\bR\fsettingsOnly\x12!\n" +
 	"\fcanary_hosts\x18d \x01(\fR\vcanaryHosts\x12$\n" +
 	"\rignored_hosts\x18\xa0\x01 \x01(\fR\fignoredHosts\x12\x15\n" +

@@ -127,7 +127,8 @@ func (m *Model) noteFile(e event, request *api.ApplyServiceRequest) {
 	}
 	// The same file is no request for another try, unless it says so or is held for the next build.
 	same := f.newest != nil && len(file.changedFrom(f.newest)) == 0 && !request.Retry
-	f.newest, f.appliedAt, f.held, f.objectedTo = file, m.now, !request.RollOut, f.objectedTo && same
+	mayBeSame := f.newest == nil && m.restored && !request.Retry // as the file that the backup has
+	f.newest, f.appliedAt, f.held, f.objectedTo = file, m.now, !request.RollOut, f.objectedTo && same || mayBeSame
 	if request.RollOut {
 		f.due = file
 	}

@@ -108,6 +108,15 @@ func (m *Model) noteVersion(e event, request *api.SetSecretRequest) {
 			id = listed.Id
 		}
 	}
+	// A restore may have made an earlier version the newest again. If hosts have no later one, its value needs no new version either.
+	if i := slices.IndexFunc(s.versions, func(v *version) bool { return v.id == id && !v.lost && v.value == string(request.Value) }); i >= 0 {
+		onlyLost := !slices.ContainsFunc(s.versions[i+1:], func(later *version) bool {
+			return !later.lost || slices.ContainsFunc(e.releases(), func(r *api.Release) bool { return m.versionIn(r, request.Name) == later })
+		})
+		if onlyLost {
+			s.versions = s.versions[:i+1]
+		}
+	}
 	if len(s.versions) > 0 {
 		// After a restore the controllers may not know the newest value.
 		newest := s.versions[len(s.versions)-1]

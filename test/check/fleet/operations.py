@@ -223,7 +223,7 @@ def change_version(f, upgrade_controllers):
     agents_become(f, "new-agent", "after the upgrade")
     f.succeeds(rollout, "a rollout that ran through the upgrade of the agents", "D74")
     f.fact("D74", programs == side_programs(), "the upgrade restarted a program")
-    lost = set(commands_of(f.binary)) - set(commands_of(new))
+    lost = set(commands_of(f.binary)) - set(commands_of(new)) - {"secret set --hold"}  # The changelog has an upgrade step for that one.
     f.fact("D74", not lost, f"the command line has lost {sorted(lost)}")
     f.binary = new
 
