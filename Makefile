@@ -121,9 +121,9 @@ generate:
 		--connect-go_opt=paths=source_relative,simple \
 		api/*.proto
 
-# Generates docs/REFERENCE.md from the keys' comments, the commands and the metrics.
+# Generates docs/REFERENCE.md from the keys' comments, the commands and the metrics, and docs/KNOWN-ISSUES.md from test/knownbugs.
 docs:
-	go test -count=1 ./internal -run TestTheReferenceIsCurrent -rewrite
+	go test -count=1 ./internal -run 'TestTheReferenceIsCurrent|TestTheListOfKnownIssuesIsCurrent' -rewrite
 
 clean:
 	rm -rf bin out

@@ -139,7 +139,7 @@ def suites(as_nobody: Path) -> Iterator[Suite]:
     for target in "test", "test-slow":
         command = fixed(str(as_nobody), "make", "-s", target, "TESTFLAGS=-count=1 -json")
         yield Suite("nobody", f"make {target}", [""], command, 6, may_skip=True)
-    bugs = sorted(page.parent.name for page in (ROOT / "test/knownbugs").glob("*/README.md"))
+    bugs = sorted(page.parent.name for page in (ROOT / "test/knownbugs").glob("*/README.md") if "Reproduces: outside CI" not in page.read_text())
     yield Suite("known-bugs", "", bugs, lambda some: ["test/knownbugs/run", "--built", "--jobs", "4", "--logs", "{logs}", *some], at_once=4)
     yield from go_suites()
     yield from outside_suites()

@@ -149,7 +149,6 @@ func TestGuaranteesCiteOnlyScenariosThatExist(t *testing.T) {
 }
 
 func TestEachKnownBugHasADescriptionAndAReproduction(t *testing.T) {
-	description := regexp.MustCompile(`(?s)^# .+\n\n.{40,}\nReproduces: (always|usually)\n`)
 	reproduction := regexp.MustCompile(`^test/knownbugs/[^/]+/([^/]+\.(sh|py)|testdata/.+_test\.go)$`) // what test/knownbugs/run plays
 	files := map[string][]string{}                                                                     // by the bug's folder
 	err := fs.WalkDir(repository, "test/knownbugs", func(name string, entry fs.DirEntry, err error) error {
@@ -163,25 +162,14 @@ func TestEachKnownBugHasADescriptionAndAReproduction(t *testing.T) {
 		t.Fatal(err)
 	}
 	for folder, names := range files {
-		if page, _ := fs.ReadFile(repository, folder+"/README.md"); !description.Match(page) {
-			t.Errorf("%s/README.md must say what goes wrong, and have the line `Reproduces: always` or `Reproduces: usually`", folder)
+		page, _ := fs.ReadFile(repository, folder+"/README.md")
+		if !bugPage.Match(page) {
+			t.Errorf("%s/README.md must say what goes wrong, and whether that reproduces", folder)
 		}
-		if !slices.ContainsFunc(names, reproduction.MatchString) {
+		if strings.Contains(string(page), "\nReproduces: outside CI\n") {
+			glob(t, "test/regressions/"+path.Base(folder)+"-*.py")
+		} else if !slices.ContainsFunc(names, reproduction.MatchString) {
 			t.Errorf("%s has no reproduction: if the bug is fixed, delete the whole folder", folder)
-		}
-	}
-}
-
-func TestTheReadmeNamesEveryOpenBug(t *testing.T) {
-	open := strings.Fields(readFile(t, "test/regressions/open.txt"))
-	folders, _ := fs.Glob(repository, "test/knownbugs/*/README.md")
-	for _, page := range folders {
-		open = append(open, path.Base(path.Dir(page)))
-	}
-	named := strings.Fields(readFile(t, "README.md"))
-	for _, id := range open {
-		if !slices.Contains(named, id) {
-			t.Errorf("the README's known issues lack %s", id)
 		}
 	}
 }
