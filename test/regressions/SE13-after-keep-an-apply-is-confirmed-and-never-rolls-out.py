@@ -18,7 +18,7 @@ def scenario():
         expect('b1 A=other PW=one')
     if not CONTROL:
         restore(), show('keep', '--thaw')
-    print(apply(service('A: wanted')))
+    print(apply(service('A: wanted'), *['--retry'] * (CASE == 'rollback')))
     settle()
     print(ship('b3'))
     show('status', 'web')

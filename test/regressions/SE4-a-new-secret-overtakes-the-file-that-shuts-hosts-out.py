@@ -1,4 +1,4 @@
-"""A file takes a secret away from eu-west, and the secret is then set again. Both go out with a build, which is aborted. The new value then rolls
+"""A file takes a secret away from eu-west, and the secret is then set again. The file goes out with a build, which is aborted. The new value then rolls
 out by itself under the old file, to eu-west too. Right: it never reaches a host that the file had shut out before. CASE=hold only holds the file."""
 from harness.operations import expect, fleet, secret, served, service, ship, tell
 from harness.rig import CASE, CONTROL, apply, main, show, until
@@ -15,7 +15,7 @@ def scenario():
     print(secret('new'))
     if CASE != 'hold':
         ship('b2', '--detach')
-        expect('b2 PW=new', 'b2', 'b2', ended=False)
+        expect('b2 PW=old', 'b2', 'b2', ended=False)
         if not CONTROL:
             show('abort', 'web', '--reason', 'wrong build')
     until(lambda: 'PW=new' in served()[1], 20)

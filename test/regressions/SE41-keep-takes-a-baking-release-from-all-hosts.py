@@ -18,7 +18,7 @@ def scenario():
     time.sleep(8)
     if CONTROL:
         return (tell('web'), tell('db', 8081)) != (['b1 PW=new'] * 3, ['d1'] * 3)
-    ended = all('restore has interrupted it' in show('history', name)[1] and 'frozen' in show('status', name)[1].lower() for name in ('web', 'db'))
+    ended = all('restore has interrupted it' in show('history', name, '--json')[1] and 'frozen' in show('status', name)[1].lower() for name in ('web', 'db'))
     return not ended or tell('web') != ['b1 PW=old'] * 3
 
 

@@ -180,7 +180,7 @@ func (svc *Service) checkEndsNoRotation() error {
 	}
 	version := fleet.NewVersions(r)[0]
 	return reject(Conflict, "rollout %[1]s is giving hosts version %[2]d of secret %[3]s, and this would take that away again: "+
-		"wait for it with `fleetwave watch %[1]s` or, to take the secret back too, first run `fleetwave abort %[1]s`", r.Id, version.Version, version.Name)
+		"wait for it with `fleetwave watch %[1]s` or, to take the secret back too, run `fleetwave abort %[1]s` and then this again", r.Id, version.Version, version.Name)
 }
 
 // giveGatesTheirSecrets gives each waiting release the versions of the stage that it is to enter. For a secret that is new there, that is

@@ -346,3 +346,14 @@ func TestARollbackIsRefusedIfTheOlderSettingsCannotTakeTheSecret(t *testing.T) {
 	settled(l)
 	rejected(l, rollbackBy(&api.RollbackRequest{Rollout: v2}), "is not text")
 }
+
+func TestARefusedRollbackOfCodeNamesACommandThatWorksAtOnce(t *testing.T) {
+	l := withPasswords(t)
+	v2 := shipped(l, "v2")
+	l.Must(setSecret("main", "main-2"))
+	running := settingsOpened(l)
+	rejected(l, rollback(), "`fleetwave abort "+running+" && fleetwave rollback "+ServiceName+" --rollout "+v2+"`")
+	l.Must(abortOrder(running))
+	l.Must(aimed(l, rollbackBy(&api.RollbackRequest{Rollout: v2})))
+	wantRunning(l, "v1/main-1")
+}

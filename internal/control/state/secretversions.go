@@ -80,10 +80,10 @@ func (svc *Service) checkBringsCode(r *api.Rollout) error {
 	}
 	first := ""
 	if svc.checkEndsNoRotation() != nil {
-		first = " wait for rollout " + svc.Running().Id + " or abort it, and then"
+		first = "fleetwave abort " + svc.Running().Id + " && " // Otherwise the rollback would take the secret away unasked.
 	}
 	return reject(Conflict, "rollout %s changes only secrets, which go back only by name: run `fleetwave rollback %s --secret %s`. "+
-		"To undo the build or settings before it,%[5]s run `fleetwave rollback %[2]s --rollout %[4]s`", r.Id, svc.Name(), secret, code.Id, first)
+		"To undo the build or settings before it, run `%[5]sfleetwave rollback %[2]s --rollout %[4]s`", r.Id, svc.Name(), secret, code.Id, first)
 }
 
 // withNewestSecrets returns the release that a stage goes back to, with the secrets of the one that it leaves, as far as its hosts may have them.
