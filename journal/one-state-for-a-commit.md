@@ -54,6 +54,8 @@ The cost is some caution: if the first push after such a restore comes much late
 
 - Seed 71129 of `explore --days` went back to an older commit, held a later one, which queues it again, and then rolled back. Every host served a commit that `where` called `built`.
   The old code asked whether the commit had *shipped*. The new code also asks whether the stable release *has* it.
+- A lost commit was first recognised by its build, which the controllers had had to recover. Seed 8303044 lost a revert with the bytes of a build that the backup knew.
+  Now the rollout that `keep` has put on record counts too.
 - ST4 was the last case of a switch, which assumed that nothing else was left to wait for. That case now checks that the build is not ready.
 - The browser's tests passed while a phone still showed the table of commits with one word on a line, and with the state out of sight. Only a screenshot showed it.
 

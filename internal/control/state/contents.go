@@ -123,12 +123,26 @@ func (r Contents) lostTipMayFollow(c *api.Commit) bool {
 	if r.tip != nil || r.release.GetCommit() == "" || c.Dropped || slices.Contains(r.release.Without, c.Id) || r.Has(c) {
 		return false
 	}
-	recovered := r.svc.Build(r.release.Build).GetRecovered()
+	recovered := r.recoveredAt()
 	if recovered == nil {
 		return false
 	}
 	first := slices.IndexFunc(r.svc.Commits, func(other *api.Commit) bool { return other.Seen.GetFleetMs() > recovered.FleetMs })
 	return first < 0 || c.Seen.GetFleetMs() <= r.svc.Commits[first].Seen.GetFleetMs()
+}
+
+// recoveredAt returns when the controllers learnt of the release again after a restore, or nil if they had never lost it. They may
+// have known its build all along, if an earlier commit gave the same bytes.
+func (r Contents) recoveredAt() *api.Stamp {
+	if recovered := r.svc.Build(r.release.Build).GetRecovered(); recovered != nil {
+		return recovered
+	}
+	for _, rollout := range r.svc.Rollouts {
+		if rollout.OrderedBy == byUnknown && rollout.Release.Commit == r.release.Commit {
+			return rollout.Accepted
+		}
+	}
+	return nil
 }
 
 // mayBeMadeByHandFrom reports whether the release was shipped from a folder after c had shipped, as a hotfix is.
