@@ -162,6 +162,8 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 		began, fateUnknown, lapsed := time.Now(), false, false
 		best := &failure{code: connect.CodeUnavailable, err: errors.New("the member list names no controller")}
 		for round := 0; ; round++ {
+			var tooOld *failure // During an upgrade, another controller may know the call.
+			leaderless := false
 			for _, to := range c.candidates() {
 				response, f := c.observedAttempt(ctx, send, request, to, round)
 				if f == nil {
@@ -172,9 +174,14 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 					return response, nil
 				}
 				fateUnknown = (fateUnknown || !f.refused) && !f.recorded
+				if f.code == connect.CodeUnimplemented {
+					tooOld = f
+					continue
+				}
 				if !f.transient() {
 					return nil, f.callError(fateUnknown)
 				}
+				leaderless = leaderless || f.answered
 				c.skip(to)
 				lapsed = lapsed || f.lapsed
 				// "No majority", from a controller, tells more than "connection refused".
@@ -184,6 +191,9 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 				if ctx.Err() != nil {
 					return nil, best.callError(fateUnknown)
 				}
+			}
+			if tooOld != nil && !leaderless {
+				return nil, tooOld.callError(fateUnknown)
 			}
 			if round == 0 && c.id != nil && !c.pinned && (lapsed || c.id.Superseded()) &&
 				request.Spec().Procedure != apiconnect.MembershipRenewProcedure {

@@ -51,6 +51,7 @@ type stage struct {
 var (
 	noMajority = wire.Refusal(connect.CodeUnavailable, errors.New("no majority"))
 	barred     = wire.Refusal(connect.CodeFailedPrecondition, errors.New("the build is barred"))
+	noSuchCall = wire.Refusal(connect.CodeUnimplemented, errors.New("no such call"))
 	deposed    = connect.NewError(connect.CodeUnavailable, errors.New("deposed while committing"))
 	errDies    = errors.New("dies without answering")
 )
@@ -167,12 +168,14 @@ func TestFateOfAnOrder(t *testing.T) {
 		want     string
 		attempts int
 	}{
-		"an election is sat out":          {[]error{noMajority, noMajority, nil}, "done", 3},
-		"refused by all":                  {[]error{noMajority}, "refused", 3},
-		"a final refusal is not repeated": {[]error{barred}, "refused", 1},
-		"a later success settles a doubt": {[]error{deposed, errDies, nil}, "done", 3},
-		"later refusals do not":           {[]error{deposed, noMajority}, "unknown", 3},
-		"nor does a final one":            {[]error{errDies, barred}, "unknown", 2},
+		"an election is sat out":             {[]error{noMajority, noMajority, nil}, "done", 3},
+		"refused by all":                     {[]error{noMajority}, "refused", 3},
+		"an older controller is passed over": {[]error{noSuchCall, nil}, "done", 2},
+		"a call that none of them knows":     {[]error{noSuchCall}, "refused", 3},
+		"a final refusal is not repeated":    {[]error{barred}, "refused", 1},
+		"a later success settles a doubt":    {[]error{deposed, errDies, nil}, "done", 3},
+		"later refusals do not":              {[]error{deposed, noMajority}, "unknown", 3},
+		"nor does a final one":               {[]error{errDies, barred}, "unknown", 2},
 		"an error without the header is open": {[]error{connect.NewError(connect.CodeInternal, errors.New("bug"))},
 			"unknown", 1},
 	} {
