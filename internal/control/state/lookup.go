@@ -114,7 +114,7 @@ func (l lookup) rollback(req *api.RollbackRequest) (string, error) {
 // meantByRollback returns the rollout in force. If the operator may have in mind one that has been undone already, it returns that one.
 func (l lookup) meantByRollback(stage string) (*api.Rollout, error) {
 	var newest *api.Rollout
-	shippedSince := false
+	shippedSince, justNamed := false, l.justStopped()
 	for _, r := range slices.Backward(l.svc.Rollouts) {
 		if stage != "" && r.Stage != stage {
 			continue
@@ -124,13 +124,31 @@ func (l lookup) meantByRollback(stage string) (*api.Rollout, error) {
 			// Whoever ships after a rollout has failed knows of the failure. An operator's rollback may be a colleague's, under the same name.
 			seen := shippedSince && r.Withdrawal == nil && r.Ending.Cause != api.Cause_CAUSE_OPERATOR
 			nothingSince := r == newest || undoneMs(r) > newest.Accepted.FleetMs && newest.Ending != nil
-			if nothingSince || !seen && l.mayBeUnseen(undoneMs(r)) {
+			if nothingSince || !seen && l.mayBeUnseen(undoneMs(r)) || r.Id == justNamed {
 				return r, nil
 			}
 		}
 		shippedSince = shippedSince || r.OrderedBy == l.by && r.ChosenBecause == "" && !r.SettingsOnly
 	}
 	return l.svc.inForce(stage)
+}
+
+// justStopped returns the id of a rollout that had been undone already when a rollback named it, only to stop its programs, so recently
+// that a colleague may not know. Otherwise it returns "".
+func (l lookup) justStopped() string {
+	rollback := describeOrder(&api.Command{Service: l.svc.Name(), Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
+	for _, receipt := range slices.Backward(l.data.Receipts) {
+		if !l.mayBeUnseen(receipt.FleetMs) {
+			break
+		}
+		if receipt.Order != rollback || receipt.Rejection != "" {
+			continue
+		}
+		if r := l.svc.Rollout(receipt.Rollout); r != nil && isUndone(r) && r.Withdrawal == nil && r.Ending.Cause != api.Cause_CAUSE_OPERATOR {
+			return r.Id
+		}
+	}
+	return ""
 }
 
 // justRolledBack returns the rollouts that were withdrawn, or ended by an operator's rollback, so recently that a colleague may not know.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -97,5 +98,23 @@ func TestAFileCanHaveEveryRollbackStopFirst(t *testing.T) {
 	}
 	if say(false); covers(withdrawn) {
 		t.Error("the key holds after it has been removed")
+	}
+}
+
+func TestAColleaguesOrderToStopFirstIsNotTurnedOnTheFix(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	bad := opened(l, "v2")
+	l.Must(fail(bad, api.Cause_CAUSE_VERDICT))
+	l.Time += time.Hour
+	first := stopFirst(bad)
+	first.Key = "first"
+	l.Must(first)
+	fix := opened(l, "v3")
+	lookupRefuses(l, stopFirst(""), "--rollout "+fix)
+
+	l.Time += 3 * time.Minute
+	if l.Must(stopFirst("")); l.Svc().Running() != nil {
+		t.Error("a later rollback has not reached the running rollout")
 	}
 }
