@@ -3,6 +3,8 @@ package state
 import (
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -38,20 +40,24 @@ func (svc *Service) checkKeepsFiles(run *api.Run, abandon bool) error {
 			return reject(Conflict, "%s of %s cannot change while rollout %s has hosts write there: abort that first", key, svc.Name(), r.Rollout)
 		}
 	}
-	staysData := fleet.HomeOf(run) == api.Run_HOME_DATA
 	switch key := fleet.DroppedFolder(svc.DataFolders, run); {
-	case abandon && staysData && key == "":
-		return reject(Invalid, "this file keeps the home of %s as data, and drops no folder, so there is nothing to abandon: "+
+	case abandon && !leavesDataHome(run) && key == "":
+		return reject(Invalid, "this file does not take the home of %s out of data, and drops no folder, so there is nothing to abandon: "+
 			"state `home: read-only` or `home: scratch`", svc.Name())
 	case abandon:
 	case key != "":
 		return reject(Conflict, "hosts have served with another %s of %s, in a release that has been rolled back: keep it or, "+
 			"to go on without what they wrote there, add --abandon-data", key, svc.Name())
-	case svc.hasDataHome() && !staysData && (run.Home != api.Run_HOME_UNSPECIFIED || !fleet.HasHome(run)):
+	case svc.hasDataHome() && leavesDataHome(run):
 		return reject(Conflict, "the home of %s is data, and with this file its programs would not get it: keep it or, "+
 			"to go on without its files, add --abandon-data", svc.Name())
 	}
 	return nil
+}
+
+// leavesDataHome reports whether settings say that their program has no home that is data. Those that lack the key do not.
+func leavesDataHome(run *api.Run) bool {
+	return run.Home == api.Run_HOME_READ_ONLY || run.Home == api.Run_HOME_SCRATCH || !fleet.HasHome(run)
 }
 
 func (svc *Service) errMovesData(key string) error {
@@ -68,6 +74,38 @@ func (svc *Service) checkReleaseKeepsFiles(release *api.Release) error {
 	return nil
 }
 
+// checkLabelsKeepFiles refuses labels that put a host in a stage which has yet to get a folder that the host writes to.
+func (s *State) checkLabelsKeepFiles(host *api.Node) error {
+	for _, svc := range s.Services() {
+		if err := s.checkStagesKeepFiles(svc, svc.Spec, roaring.BitmapOf(host.Number), func(uint32) *api.Node { return host }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkStagesKeepFiles is that for some hosts, under a file that has the service's stages.
+func (s *State) checkStagesKeepFiles(svc *Service, spec *api.Service, hosts *roaring.Bitmap, node func(uint32) *api.Node) error {
+	if svc.Loss != nil || len(spec.Stages) != len(svc.Stages) { // After a loss, the record may be of long ago.
+		return nil
+	}
+	for from := range svc.lastStage() {
+		left := fleet.Folders(svc.StableIn(from).GetRun())
+		if left == nil {
+			continue
+		}
+		for number := range roaring.Values(roaring.And(s.HostsIn(svc, from), hosts)) {
+			host := node(number)
+			to := fleet.StageOf(spec.Stages, host)
+			if next := svc.StableIn(to); to > from && next != nil && fleet.DroppedFolder(left, next.Run) != "" && fleet.Selects(spec.Hosts, host) {
+				return reject(Conflict, "this would move %s into stage %s of %s, which lacks its %s: let the newest release reach that stage first",
+					host.Name, spec.Stages[to].Name, svc.Name(), fleet.DroppedFolder(left, next.Run))
+			}
+		}
+	}
+	return nil
+}
+
 // applyFiles is called before a file that checkKeepsFiles has accepted replaces the service's own.
 func (s *State) applyFiles(svc *Service, cmd *api.Command, run *api.Run) {
 	if cmd.AbandonData && fleet.DroppedFolder(svc.DataFolders, run) != "" {
@@ -75,8 +113,10 @@ func (s *State) applyFiles(svc *Service, cmd *api.Command, run *api.Run) {
 		s.record(cmd.By, "abandoned a data folder of %s", svc.Name())
 	}
 	switch {
+	case svc.DataHomeThrough != 0 && run.Home == api.Run_HOME_UNSPECIFIED && fleet.HasHome(run):
+		svc.DataHomeThrough = fleet.EveryRelease // Hosts give its releases that home again.
 	case !svc.hasDataHome():
-	case cmd.AbandonData && fleet.HomeOf(run) != api.Run_HOME_DATA:
+	case cmd.AbandonData && leavesDataHome(run):
 		svc.DataHomeThrough = max(svc.LastSequence, 1) // A rollback still finds the files.
 		s.record(cmd.By, "abandoned the home of %s", svc.Name())
 	default:

@@ -69,6 +69,34 @@ func TestAFolderThatWasRolledBackIsLeftOnlyByOrder(t *testing.T) {
 	}
 }
 
+func TestNoHostMovesIntoAStageThatLacksItsFolder(t *testing.T) {
+	l := withData(t)
+	ring := func(host, ring string) *api.Command {
+		order := change(host, api.ChangeNodeRequest_ACTION_LABEL)
+		order.GetChangeNode().SetLabels = map[string]string{"ring": ring}
+		return order
+	}
+	firstStage := func(ring string) error {
+		return applyChanged(l, func(spec *api.Service) {
+			hosts := &api.Selector{Labels: map[string]*api.Values{"ring": {AnyOf: []string{ring}}}}
+			spec.Stages = []*api.RolloutStage{{Name: "first", Hosts: hosts}, {Name: "rest", Hosts: &api.Selector{}}}
+		})
+	}
+	l.Must(ring("h1", "early"))
+	if err := firstStage("early"); err != nil {
+		t.Fatal(err)
+	}
+	applyRun(l, false, func(run *api.Run) { run.Data = "new" })
+	shipped(l, "v2")
+	rejected(l, ring("h1", "late"), "lacks its run.data")
+	if err := firstStage("late"); err == nil || !strings.Contains(err.Error(), "lacks its run.data") {
+		t.Errorf("the file has been answered with %v", err)
+	}
+	l.Must(ring("h2", "late"))
+	l.Must(succeed(entered(l, 1, l.Svc().Stable().Sequence), 3))
+	l.Must(ring("h1", "late"))
+}
+
 func TestAServiceThatIsMadeAgainMayHaveAnotherFolder(t *testing.T) {
 	l := New(t, 3, nil)
 	l.Must(fileWith(l, dataIn("db")))
@@ -93,6 +121,7 @@ func TestOnlyAnOrderTakesAHomeOutOfData(t *testing.T) {
 			rejected(l, fileWith(l, homeIs(api.Run_HOME_SCRATCH)), "--abandon-data")
 			rejected(l, fileWith(l, func(run *api.Run) { run.Home, run.Runtime = 0, api.Run_RUNTIME_CONTAINER }), "--abandon-data")
 			rejected(l, abandoning(fileWith(l, homeIs(api.Run_HOME_DATA))), "nothing to abandon")
+			rejected(l, abandoning(fileWith(l, homeIs(api.Run_HOME_UNSPECIFIED))), "nothing to abandon")
 			l.Must(fileWith(l, homeIs(api.Run_HOME_UNSPECIFIED)))
 			if shipped(l, "v2"); l.Svc().Goal.DataHomeThrough != fleet.EveryRelease {
 				t.Fatal("a file without the key has taken it out")
@@ -105,6 +134,9 @@ func TestOnlyAnOrderTakesAHomeOutOfData(t *testing.T) {
 			l.Must(fileWith(l, mode("later")))
 			if through := l.Svc().Goal.DataHomeThrough; through < former.Sequence || through >= l.Svc().Stable().Sequence {
 				t.Errorf("it is data through %d, and was abandoned after %d", through, former.Sequence)
+			}
+			if l.Must(fileWith(l, homeIs(api.Run_HOME_UNSPECIFIED))); !l.Svc().HomeIsData() {
+				t.Error("it is not shown that a file without the key gets the home again")
 			}
 		})
 	}

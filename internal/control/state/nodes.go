@@ -124,7 +124,7 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 		if old != nil {
 			moved := proto.CloneOf(n)
 			moved.Number = old.Number
-			if err := s.checkStaysInStage(moved); err != nil {
+			if err := cmp.Or(s.checkStaysInStage(moved), s.checkLabelsKeepFiles(moved)); err != nil {
 				return nil, err
 			}
 		}

@@ -36,6 +36,8 @@ func (rs *releases) homeOf(r *api.Release) api.Run_Home {
 		return stated
 	case rs.keepsHomeUnasked() || isThrough(r, rs.goal.GetDataHomeThrough()):
 		return api.Run_HOME_DATA
+	case r.GetRun().GetHome() == api.Run_HOME_UNSPECIFIED && rs.goal.GetDataHomeThrough() != 0:
+		return api.Run_HOME_DATA // It has been abandoned, but only for settings that say so. A new secret may go out before those.
 	case r.GetRun().GetHome() == api.Run_HOME_UNSPECIFIED && rs.keepsFormerHome(r):
 		return api.Run_HOME_UNSPECIFIED
 	}

@@ -282,6 +282,8 @@ func parseGoal(words []string) *api.Goal {
 			release.Run.Replace = api.Run_REPLACE_STOP_FIRST
 		} else if strings.HasSuffix(build, "@") {
 			release.Run.Data = "db"
+		} else if strings.HasSuffix(build, "~") { // It states a read-only home.
+			release.Run.Home = api.Run_HOME_READ_ONLY
 		}
 		switch key {
 		case "stable":

@@ -208,7 +208,7 @@ func (a *app) hostsMoved(ctx context.Context, current *api.GetServiceResponse, n
 	return move, err
 }
 
-const homeIsDataUnstated = "data, although its file does not say so. State `home: data` or, if it keeps nothing there, run `fleetwave apply FILE --abandon-data`"
+const homeIsDataUnstated = "data, although its file does not say so. State `home: data` or, if it keeps nothing there, another home, with `fleetwave apply FILE --abandon-data`"
 
 const namedNotReverted = "a commit that fails on hosts is named as the likely culprit, but is not reverted"
 
