@@ -39,6 +39,9 @@ Three first ideas were wrong:
 Two mistakes showed only in tests. A read-only home with the mode 0555 kept an agent without root from emptying its own `--data`, so that home is now in memory.
 And since a home is now recorded while it is still empty, one that had been moved behind a link was taken for missing.
 
+A tester, which was a model, found a third. An abandoned home ended with the next sequence, so with `--hold` a new secret took the old settings off their files.
+It now ends only for settings that state another home.
+
 The script ZA5 upgrades a fleet of 0.4.0 under load, with the only host that has files offline.
 
 **What it costs.** A service that only logged to its home, or ran as a user whose home has other files, becomes data too, and pauses at each switch until somebody abandons the home. The other mistake cannot be undone.
@@ -46,7 +49,9 @@ The script ZA5 upgrades a fleet of 0.4.0 under load, with the only host that has
 ## Data folders do not move
 
 A rollout could change `run.data`, and moved no files. Each way back then hid what had been written since: an abort (OP67), a relabelling in two steps (OP96), and others that had each got a check.
-`apply` now refuses the change, and those checks are gone. A file may still add a folder. One that only a failed rollout had can be changed, since a mistyped path must be mendable, but if a wave has served with it that takes `--abandon-data`.
+`apply` now refuses the change, and most of those checks are gone. A file may still add a folder, so the refusal to move a host into a stage that lacks it was first deleted, and then brought back.
+A verdict, an abort or two relabellings can still give a host a release from before the folder. That program does not know `$DATA`, so no check would show it the files, and to refuse the way back would keep a bad build. They stay in the folder for the next release.
+A folder can be mistyped. So one that only a failed rollout had can be changed, but if a wave has served with it that takes `--abandon-data`.
 
 ## A drain is stated
 
