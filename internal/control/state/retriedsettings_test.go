@@ -42,3 +42,15 @@ func TestRejectedSettingsCanBeHeldForTheNextBuild(t *testing.T) {
 		t.Errorf("hosts run %v", l.Svc().Stable())
 	}
 }
+
+func TestAFileThatIsNoLongerHeldReplacesTheOneBeforeIt(t *testing.T) {
+	l := withPasswords(t)
+	applyRun(l, true, mode("replaced"))
+	applyRun(l, false, mode("newest"))
+	applyRun(l, true, mode("newest"))
+	opened(l, "v2")
+	l.Must(rollback())
+	if shipped(l, "v3"); l.Svc().Stable().Run.Env["MODE"] != "" {
+		t.Errorf("hosts run %v", l.Svc().Stable())
+	}
+}
