@@ -67,8 +67,16 @@ func (s *spec) protectAccountHome(order *api.StartProgram, env map[string]string
 	if name == "" || home == "" || home == order.GetHomeDir() {
 		return
 	}
-	s.ReadOnly = append(s.ReadOnly, home)
-	if account, err := user.Lookup(name); err == nil && order.Home == api.Run_HOME_READ_ONLY {
+	account, err := user.Lookup(name)
+	getsIt := err == nil && order.Home == api.Run_HOME_READ_ONLY
+	if isWithinFolder(home, order.GetDataDir()) {
+		// It is the program's data, as is usual for a database's user. Nothing is put there, since some refuse a folder that is not empty.
+		if getsIt {
+			env["HOME"] = account.HomeDir
+		}
+		return
+	}
+	if s.ReadOnly = append(s.ReadOnly, home); getsIt {
 		cache := filepath.Join(home, cacheName)
 		if os.Mkdir(cache, 0o700) == nil {
 			_ = os.Lchown(cache, int(s.uid()), s.gid())
@@ -76,6 +84,12 @@ func (s *spec) protectAccountHome(order *api.StartProgram, env map[string]string
 		s.Writable = append(s.Writable, cache)
 		s.AccountHome, s.HomeWithoutView, env["HOME"] = account.HomeDir, env["HOME"], account.HomeDir
 	}
+}
+
+// isWithinFolder reports whether a real path is a folder's, or lies below it. The folder may be named by way of links.
+func isWithinFolder(path, folder string) bool {
+	resolved, err := filepath.EvalSymlinks(folder)
+	return folder != "" && err == nil && strings.HasPrefix(path+"/", resolved+"/")
 }
 
 // prepareDataHome gives the home that the agent has found to the program's user.

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/user"
 	"path/filepath"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/host/volume"
 )
 
 func TestAProgramWithAFormerHomeIsWaitedForOnlyIfThatHasFiles(t *testing.T) {
@@ -64,6 +66,21 @@ func TestOnlyTheCacheOfAReadOnlyHomeCanBeWrittenTo(t *testing.T) {
 			r.says(`f=$(mktemp -p ~) && rm $f; echo "home $?"; f=$(mktemp -p ~/.cache) && rm $f; echo "cache $?"`, "cache 0")
 			r.awaitLog("home 1")
 		})
+	}
+}
+
+func TestAUsersHomeThatIsTheProgramsDataIsNotMadeReadOnly(t *testing.T) {
+	me, err := user.Current()
+	if err != nil {
+		t.Fatal(err)
+	}
+	home := volume.AccountHome(me.Username).Path
+	for data, protected := range map[string]bool{home: false, filepath.Dir(home) + "/elsewhere": home != "", "": home != ""} {
+		var s spec
+		order := &api.StartProgram{Home: api.Run_HOME_SCRATCH, DataDir: data, Release: &api.Release{Run: &api.Run{User: me.Username}}}
+		if s.protectAccountHome(order, map[string]string{}); (len(s.ReadOnly) > 0) != protected {
+			t.Errorf("with the data %q, these are read-only: %v", data, s.ReadOnly)
+		}
 	}
 }
 
