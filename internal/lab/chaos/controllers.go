@@ -264,6 +264,7 @@ func (c *maintainer) restoreAt(ctx context.Context, what string, at *testbed.Nod
 // restoreOnly runs `fleetwave restore` at one controller, starts the others if they are down, and promotes each to a voter
 // again.
 func (c *maintainer) restoreOnly(ctx context.Context, what string, at *testbed.Node, startOthers func() error, flags ...string) error {
+	flags = append([]string{"--recovery-key", c.bed.RecoveryKey()}, flags...)
 	reason, inDoubt := c.name("restoring-"), false
 	err := c.step(what, []string{at.Name}, func() error {
 		return testbed.Retry(ctx, recoveryTimeout, "a restore at "+at.Name, func() error {
