@@ -33,5 +33,5 @@ Upgrades are supported only from the last release. The scripts that began on 0.2
 | Deleted | What it tested, which no longer exists |
 |---|---|
 | HO5, HO22, HO34, K3, K45, OP51, SE32, SE43 | Folders, health checks, supervisors, labels and logs of 0.2.0, and going back to that version |
-| HO90 | The way in which 0.3.0 filled in a command's variables |
+| HO90, HO103 | The way in which 0.3.0 filled in a command's variables |
 | OR80, SE9, SE38 | A secret that is held for the next build |

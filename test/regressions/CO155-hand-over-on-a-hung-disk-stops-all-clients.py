@@ -1,7 +1,7 @@
 """A host's disk hangs, and its program, which logs a line each second, serves on. Then its supervisor is due to follow the agent's version.
 The old one cannot exit, the new one waits for that, and no client is served until the disk is back. The control's disk is sound.
 
-Here an upgrade was rolled back before the fault, so the hand-over comes within two minutes. In CASE=upgrade it stands, and that takes six.
+Here an upgrade is rolled back during the fault, since a hand-over follows its agent at once.
 In CASE=quiet the program logs nothing, and the fault does not show.
 """
 import contextlib, glob, time
@@ -12,15 +12,12 @@ from harness.rig import CASE, CONTROL, need, until
 
 def scenario(f):
     f.run = {} if CASE == 'quiet' else {'command': ['/bin/sh', '-c', 'while sleep 1; do echo alive; done & exec ./prog']}
-    if CASE == 'upgrade':
-        f.apply(), f.settle('v1'), upgrade(f, 'agent')
-    else:
-        upgrade(f, 'agent'), f.apply(), f.settle('v1'), f.do('rollback', 'fleetwave-agent', '--reason', 'bad', lines=1)
-        need(until(lambda: f.agent_of('h1') == 'installed', 60), 'the agent did not go back')
-    time.sleep(5)
+    upgrade(f, 'agent'), f.apply(), f.settle('v1'), time.sleep(5)
     old = f.supervisor('h1')
     with contextlib.nullcontext() if CONTROL else frozen_disk(f, 'h1'):
         time.sleep(5), need(f.serves('h1'), 'the host does not serve before the hand-over')
+        f.do('rollback', 'fleetwave-agent', '--reason', 'bad', lines=1)
+        need(until(lambda: f.agent_of('h1') == 'installed', 90), 'the agent did not go back')
         until(lambda: time.sleep(1) or f.supervisor('h1') != old, 190)
         say('the old supervisor has these threads left:', [machines.read(f'{t}/wchan') for t in glob.glob(f'/proc/{old}/task/*')])
         down = not until(lambda: f.serves('h1'), 45)

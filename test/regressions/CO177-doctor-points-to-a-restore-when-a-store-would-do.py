@@ -3,7 +3,7 @@
 import glob, os, time
 
 from harness.operations import CONTROLLERS, STORES, findings, fleet, service, ship, start, stop
-from harness.rig import CONTROL, apply, main
+from harness.rig import CONTROL, apply, main, show
 
 
 def scenario():
@@ -13,7 +13,7 @@ def scenario():
         os.remove(path)
     start(*CONTROLLERS), time.sleep(15)
     advice = [f['text'].partition('Next:')[2] for f in findings() if f['subject'] == 'majority']
-    print(advice)
+    print(advice), show('doctor', lines=30)
     return any('restore' in text and 'store' not in text.replace('restore', '') for text in advice)
 
 

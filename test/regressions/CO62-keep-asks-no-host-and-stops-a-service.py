@@ -16,7 +16,7 @@ def scenario(f):
         rollout: {{waves: [100], bake: 1s}}
         ''')
     f.do('apply', 'app.yaml')
-    f.settle('v1')
+    f.settle('v1'), time.sleep(3)  # The host hears of the success. Otherwise `keep` would end the rollout as interrupted.
     f.power_off(*['h1'] * (not CONTROL), 'c1'), f.reboot('r1')
     restore_backup(f)
     f.do('apply', 'app.yaml')
@@ -24,9 +24,10 @@ def scenario(f):
     if not CONTROL:
         f.start('h1')
     time.sleep(25)
-    f.fw('status', 'app'), f.fw('keep', 'app')
-    say('hosts:', f.served())
-    return f.serves('h1') != 'v1'
+    ran_on = f.serves('h1') == 'v1'
+    f.fw('status', 'app'), f.fw('keep', 'app'), time.sleep(3)
+    say('it ran on until this keep:', ran_on, 'hosts:', f.served())
+    return not ran_on or f.serves('h1') != 'v1'
 
 
 play(scenario, controllers=1, relays=1)

@@ -1,6 +1,6 @@
 """A host's program is killed twice, and again after RAN_S seconds. The host goes to its fallback, which is the older build.
 
-The fault is that it stays there for over three minutes, which is how long the lab waits for a host to reach its goal. CONTROL=1 leaves out the pause."""
+The fault is that it stays there for longer than the runbook says: a minute, and twice its last run. The script allows 30 s more. CONTROL=1 leaves out the pause."""
 
 import signal, time
 
@@ -27,14 +27,15 @@ def scenario():
 
         return need([p for p in h.pids() if named(p)], 'a program')
 
-    for pause in 0, 3, 3 if CONTROL else number('RAN_S', 70):
+    ran = 3 if CONTROL else number('RAN_S', 70)
+    for pause in 0, 3, ran:
         time.sleep(pause)
         h.send(signal.SIGKILL, programs())
     need(until(lambda: get('h0', 8080)[1] == old, 20), 'the host did not fall back')
     show('status')
     took = until(lambda: get('h0', 8080)[1] == new, 700, 1)
     say('the host served the older build for', took, 's')
-    return not took or took > 180
+    return not took or took > 60 + 2 * ran + 30
 
 
 main(scenario)

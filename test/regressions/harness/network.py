@@ -171,6 +171,9 @@ def read_only_disk(f: Fleet, name: str) -> Iterator[None]:
             f.reboot(name)
 
 
+DISK_FAULTS = {'frozen_disk': frozen_disk, 'full_disk': full_disk, 'read_only_disk': read_only_disk}
+
+
 def upgrade(f: Fleet, version: str, *flags: str) -> str:
     """Rolls out the binary under test with a label at its end, which makes it another build."""
     if not os.path.exists('tools/stripped'):

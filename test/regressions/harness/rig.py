@@ -9,6 +9,7 @@ import http.server
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -260,6 +261,7 @@ def main(scenario: Callable[[], Any]) -> None:
         sys.exit({GONE: 0, SHOWS: 1}.get(code, 2))
 
     def prepared() -> Any:
+        signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's background job ignores it, and so would every command.
         must('mount', '-t', 'tmpfs', '-o', 'mode=755', 'work', os.getcwd())
         os.chdir(os.getcwd())
         must('ip', 'link', 'set', 'lo', 'up')

@@ -131,6 +131,7 @@ class Node:
 
     def __init__(self, name: str, disk_mb: int = 0) -> None:
         self.name, self.ip, self.init = name, f'10.77.1.{1 + len(nodes)}', 0
+        self.data = os.path.abspath(f'disks/{name}/data')
         nodes[name] = self
         os.makedirs(f'disks/{name}')
         if disk_mb < 0:
@@ -151,7 +152,7 @@ class Node:
         self.init = int(open(f'/proc/{self.box.pid}/task/{self.box.pid}/children').read())
         self.space = os.readlink(f'/proc/{self.init}/ns/pid')
         process = subprocess.Popen(['nsenter', '-t', str(self.init), '-m', '-n', '-p', f'--wdns={os.getcwd()}', BINARY, *args,
-                                    '--identity', os.path.abspath(f'keys/{self.name}'), '--data', os.path.abspath(f'disks/{self.name}/data')],
+                                    '--identity', os.path.abspath(f'keys/{self.name}'), '--data', self.data],
                                    stdout=open(f'logs/{self.name}', 'a'), stderr=subprocess.STDOUT,
                                    env=os.environ | {'GOMAXPROCS': '2' if self.name[0] == 'h' else '3'})
         thread(process.wait)

@@ -4,10 +4,8 @@ Meanwhile a commit must go live, unless the node is a host, and a rollback must 
 import os, sys, time
 
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), '..'))
-from harness.network import frozen_disk, full_disk, play, read_only_disk, say
+from harness.network import DISK_FAULTS, play, say
 from harness.rig import CASE, need, until
-
-FAULTS = {'frozen_disk': frozen_disk, 'full_disk': full_disk, 'read_only_disk': read_only_disk}
 
 
 def scenario(f):
@@ -23,7 +21,7 @@ def scenario(f):
             continue  # CO112
         need(land(f'before-{role}') and (role != 'h1' or land('with-h1')), 'no release without a fault')
         name = {'leader': f.roles()[0], 'follower': f.roles()[1]}.get(role, role)
-        with FAULTS[CASE](f, name):
+        with DISK_FAULTS[CASE](f, name):
             f.fw('limits', 'set', '--host', str(3000 + len(role)), lines=0)
             if role == 'h1' or land(f'with-{role}'):
                 f.fw('rollback', 'app', '--rollout', f.get('ListRollouts', limit=1)['rollouts'][0]['id'], '--reason', 'bad')

@@ -9,7 +9,7 @@ from harness.network import PORT, play
 from harness.rig import until
 
 HERE = os.path.dirname(os.path.abspath(__file__))
-base = {}
+base = {'__file__': __file__}
 exec(compile(open(f'{HERE}/load.py').read().rpartition('\nplay(')[0], f'{HERE}/load.py', 'exec'), base)
 
 
