@@ -156,3 +156,13 @@ func TestARecordThatAnOlderKeepHasLeftLeadsToNoBuildThatNobodyHas(t *testing.T) 
 	svc.Rollout(svc.Stable().Rollout).Reason = "the releases before it are not known"
 	rejected(l, rollbackBy(&api.RollbackRequest{Rollout: svc.Stable().Rollout}), "no store has")
 }
+
+func TestABarOutlastsTwoRestoresOfOneBackup(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	kept(l, restoredAfter(l, func() {
+		kept(l, restoredAfter(l, func() { l.Must(fail(opened(l, "crashes"), api.Cause_CAUSE_VERDICT)) }))
+	}))
+	l.Publish("crashes")
+	rejected(l, Start("crashes"), "barred")
+}

@@ -113,6 +113,7 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 	}
 	svc.skipLostSequences(cmd.LastGoal)
 	barred := s.barWithdrawn(svc, last)
+	oldBars := len(svc.OldBars)
 	svc.recoverBars(last)
 	svc.DataHomeThrough = max(svc.DataHomeThrough, cmd.LastGoal.GetDataHomeThrough())
 	if dropsSharing {
@@ -126,6 +127,9 @@ func (s *State) endLoss(svc *Service, cmd *api.Command, req *api.KeepRequest) er
 		svc.startFloorAfterLoss(last, barred != "")
 	}
 	svc.Loss = nil
+	if len(svc.OldBars) > oldBars {
+		s.reissueGoal(svc) // Hosts must have those bars, even if nothing else has changed.
+	}
 	if cmd.LastGoal == nil && svc.Stable() == nil {
 		svc.MayRunUnrecorded = true // Lost labels may have given it to hosts that nobody has asked.
 	}

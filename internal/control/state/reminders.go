@@ -17,7 +17,12 @@ const (
 	successBytes = 6
 )
 
+// recentBars includes the bars that keep has brought back, so that they outlast another restore. Those are among the old ones, which have
+// no order, and so are listed only while all of them fit.
 func (svc *Service) recentBars() (digests []byte) {
+	if len(svc.OldBars) <= listedInGoal*oldBarBytes {
+		digests = slices.Clone(svc.OldBars)
+	}
 	for _, bar := range svc.Bars[max(0, len(svc.Bars)-listedInGoal):] {
 		digests = append(digests, oldBarOf(bar.Build)...)
 	}
