@@ -35,3 +35,23 @@ Upgrades are supported only from the last release. The scripts that began on 0.2
 | HO5, HO22, HO34, K3, K45, OP51, SE32, SE43 | Folders, health checks, supervisors, labels and logs of 0.2.0, and going back to that version |
 | HO90, HO103 | The way in which 0.3.0 filled in a command's variables |
 | OR80, SE9, SE38 | A secret that is held for the next build |
+
+These were changed, so that each tests the same danger under the new rule:
+
+| Scripts | The new rule |
+|---|---|
+| CN117, HO53, K24, OR35 | A program that writes to its home says so. |
+| ME6, OP75, OR60, OR72, OR82, SE4 | A secret has a rollout of its own. |
+| CO62, OP52 | `keep` ends a rollout that hosts have not seen succeed, and bars nothing. |
+| CO155 | A supervisor follows its agent at once, so the disk must hang before the agent goes back. |
+| PR15 | A file says whether a build needs its submodules. |
+| ST6 | The runbook states how long a host stays on its fallback. The script's limit was the lab's three minutes, and is now that figure. |
+
+## What playing them showed
+
+On three busy cores, 400 of the 718 scripts had been played when this was written, each in its default case and most of them once. Those about data, secrets, orders, restores, force pushes and upgrades went first.
+The loads were only imported, and not played.
+
+- **CO177 had come back.** Controllers again wait for a store after a reboot, and `doctor` again advised a restore. The script showed it in each of three runs.
+- In 11 scripts Fleetwave now refuses the step that led to the fault, such as a move of `run.data`. They count as gone, and their logs say why.
+- The comparison of syntax trees missed one dependency. CO115 looked a function up through `globals()`, and failed until it was given a table.
