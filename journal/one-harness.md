@@ -52,6 +52,6 @@ These were changed, so that each tests the same danger under the new rule:
 On three busy cores, 400 of the 718 scripts had been played when this was written, each in its default case and most of them once. Those about data, secrets, orders, restores, force pushes and upgrades went first.
 The loads were only imported, and not played.
 
-- **CO177 had come back.** Controllers again wait for a store after a reboot, and `doctor` again advised a restore. The script showed it in each of three runs.
+- **CO177 had come back.** Controllers again wait for a store after a reboot, and `doctor` again advised a restore. The script showed it in each of three runs, and no longer does, now that the advice names a store.
 - In 11 scripts Fleetwave now refuses the step that led to the fault, such as a move of `run.data`. They count as gone, and their logs say why.
 - The comparison of syntax trees missed one dependency. CO115 looked a function up through `globals()`, and failed until it was given a table.
