@@ -11,7 +11,7 @@ Each find has a script in [test/regressions](../../test/regressions), which show
 | NF4 | `--abandon-data` for an aborted `run.data` abandoned the home too, if the file did not state one. | Fixed |
 | NF3 | A `run.data` that was the home of the `run.user` was read-only. | Fixed |
 | NF2 | With a new leader and one old follower, the new command's plain `rollback` and `thaw` were sometimes refused. | Fixed |
-| NF7 | A `run.data` that is `/var/tmp` itself is covered by the service's own. | [Open](../../test/knownbugs/NF7/README.md) |
+| NF7 | A `run.data` that is `/var/tmp` itself is covered by the service's own. | Fixed: a folder that the program needs is not replaced. |
 | NF6 | A release of 0.4.0 that writes a pid file cannot start on a new host, or on one that missed a secret. | [Open](../../test/knownbugs/NF6/README.md) |
 | NF5 | With a `run.user`, Java cannot write to `user.home`, even with `home: data`. | [A limit](../../test/knownbugs/NF5/README.md), with an upgrade step |
 

@@ -22,12 +22,16 @@ func HideOthersProcesses() {
 }
 
 // ReplaceFolders shows the program folders of its own in place of some of the host's, such as /tmp. The map has the former by the latter. A folder
-// within such a one stays in sight if it is on the way to a needed path. It must follow a successful ViewReadOnly.
+// within such a one stays in sight if it is on the way to a needed path, and one that is itself needed is not replaced. It must follow a successful ViewReadOnly.
 func ReplaceFolders(own map[string]string, needed []string) error {
 	var covers, kept []bind
 	for shared, private := range own {
 		shared, err := filepath.EvalSymlinks(shared)
-		if err != nil || slices.ContainsFunc(covers, func(b bind) bool { return b.target == shared }) {
+		isShared := func(path string) bool {
+			resolved, _ := filepath.EvalSymlinks(path)
+			return resolved == shared
+		}
+		if err != nil || slices.ContainsFunc(needed, isShared) || slices.ContainsFunc(covers, func(b bind) bool { return b.target == shared }) {
 			continue
 		}
 		covers = append(covers, bind{source: private, target: shared})
