@@ -33,6 +33,9 @@ The first whole run took 29:10 on 32 cores, with 51,000 core-seconds handed out.
 
 So scripts and the checks of trains now run six at once, and the checks of fleets five. A package gets the cores that it kept busy, and 0.7 more, but two at least and four at most.
 
+The second run took 25:21 with a warm compiler's cache, handed out 43,000 core-seconds, and passed. Its last 90 s had only the two jobs of `controller`, whose cost had been recorded from a run that panicked early.
+Two packages with the detector cannot be divided, and keep one core busy for long: `sim` for eight minutes, and `consensus` for five.
+
 ## Wrong guesses
 
 - I took a job's processor time from `wait4`. That leaves out every process that is killed with its namespace, and made the checks from outside look four times lighter than they are. The cores' own counters are right.

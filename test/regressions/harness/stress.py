@@ -16,7 +16,7 @@ from harness.rig import BINARY, Json, NotStaged
 
 BEGAN = time.time()
 REGIONS = ['east', 'west', 'south']
-GATE = '10.77.0.1'  # The script's own address, where the git server listens.
+GATE = '198.18.0.1'  # The script's own address, where the git server listens.
 SETTINGS = ['COMMITS', 'LIMIT', 'RAN_S', 'TIMEOUT_S', 'WAIT_S']
 
 nodes: dict[str, 'Node'] = {}
@@ -130,7 +130,7 @@ class Node:
     """A machine. Its disk is a folder, or so many megabytes of memory, or, if that number is negative, an ext4 image, which can be frozen."""
 
     def __init__(self, name: str, disk_mb: int = 0) -> None:
-        self.name, self.ip, self.init = name, f'10.77.1.{1 + len(nodes)}', 0
+        self.name, self.ip, self.init = name, f'198.18.1.{1 + len(nodes)}', 0
         self.data = os.path.abspath(f'disks/{name}/data')
         nodes[name] = self
         os.makedirs(f'disks/{name}')
