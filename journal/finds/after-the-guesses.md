@@ -15,7 +15,7 @@ Each find has a script in [test/regressions](../../test/regressions), which show
 | NF6 | A release of 0.4.0 that writes a pid file cannot start on a new host, or on one that missed a secret. | [Open](../../test/knownbugs/NF6/README.md) |
 | NF5 | With a `run.user`, Java cannot write to `user.home`, even with `home: data`. | [A limit](../../test/knownbugs/NF5/README.md), with an upgrade step |
 
-I ran the first four again after their fixes, NF1 in all its cases. NF3 and NF7 have one cause: a mount that protects a folder was tried with data within that folder, but not with data that is that folder.
+I ran the first five again after their fixes, NF1 in all its cases. NF3 and NF7 have one cause: a mount that protects a folder was tried with data within that folder, but not with data that is that folder.
 
 ## What held
 
@@ -27,6 +27,7 @@ Each of these was one run.
 - **Orders.** A repeated `rollback` with its key did not hit the fix, and a key without a target was refused with the whole command. The new command could roll back and thaw under an old leader with none, one or two new followers, also with one of them down. A new leader took the old command's `rollback --rollout`.
 - **Git.** A rewind, an amend and a return to a dropped commit each waited for `accept`, and a stale `accept` moved nothing. A submodule and a file in LFS failed to build until the key was stated, and then `fetch` and `omit` did what they say.
 - **A restore** of a backup from before a rotation and an approval, then `keep`, left hosts on the newer build and secret. The command found the recovery key beside the admin's folder.
+- **A restore in the middle of a rollout,** in an upgraded fleet, was refused without the recovery key and with a replaced one. With the right key, `keep` ended the rollout and the home stayed data. That held for a backup of 0.4.0 too.
 
 ## Smaller things
 
@@ -35,4 +36,4 @@ Each of these was one run.
 
 ## Not tried
 
-Containers, systemd's units, a real power loss, load, a restore without the recovery key or with a wrong one, submodules and LFS over HTTP, and agents that go back to 0.4.0.
+Containers, systemd's units, a real power loss, load, submodules and LFS over HTTP, and agents that go back to 0.4.0.
