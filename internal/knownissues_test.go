@@ -18,7 +18,7 @@ type knownBug struct {
 
 // bugKinds are in the order of their harm.
 var bugKinds = []struct{ name, heading, explanation string }{
-	{"lost data", "Lost data", "Each takes several faults at once, or a step that the manual warns of."},
+	{"lost data", "Lost data", "Decisions or a program's files can be lost, or be out of its reach."},
 	{"wrong answer", "Wrong answers", "Fleetwave does or says something that is not right."},
 	{"security", "Security", "A stolen key or a determined stranger can do more harm than it should. [Security](SECURITY.md) has the whole picture."},
 	{"delay", "Delays and refusals", "Nothing is lost, but somebody waits, or is refused."},

@@ -55,3 +55,11 @@ The loads were only imported, and not played.
 - **CO177 had come back.** Controllers again wait for a store after a reboot, and `doctor` again advised a restore. The script showed it in each of three runs, and no longer does, now that the advice names a store.
 - In 11 scripts Fleetwave now refuses the step that led to the fault, such as a move of `run.data`. They count as gone, and their logs say why.
 - The comparison of syntax trees missed one dependency. CO115 looked a function up through `globals()`, and failed until it was given a table.
+
+## The scripts that were left
+
+The other 283 ids were played later, on 59c908c7, 22 at once on ten cores. Three scripts of fixed bugs showed.
+
+- TR80 wanted `echo` to turn a variable's `\n` into a line break. The fix of CN136 ends that on purpose, with an upgrade step, so the script is deleted.
+- BY10 and CN107 showed in that run, and not in one more on idler cores. Neither showed in one run of 0.4.0. In BY10 the new store was short of room, so waiting builds were given up, which the script counts as the fault; the next build shipped.
+  In CN107 a rollout had not ended after a minute, and the cause was not found.
