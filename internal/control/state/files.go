@@ -74,6 +74,19 @@ func (svc *Service) checkReleaseKeepsFiles(release *api.Release) error {
 	return nil
 }
 
+// checkRunningKeepsFiles refuses a rollback that would end a rollout whose hosts may have written to a folder that it has added.
+func (svc *Service) checkRunningKeepsFiles() error {
+	r := svc.Running()
+	if r.GetPrevious() == nil || len(r.Waves) == 0 {
+		return nil
+	}
+	if key := fleet.DroppedFolder(r.Release.Run, r.Previous.Run); key != "" {
+		return reject(Conflict, "hosts may have served with the new %s of rollout %s, which a rollback does not take back. To go back "+
+			"without what they wrote there, run `fleetwave abort %[2]s`. To keep it, let the rollout succeed, and then ship the build that you want", key, r.Id)
+	}
+	return nil
+}
+
 // checkLabelsKeepFiles refuses labels that put a host in a stage which has yet to get a folder that the host writes to.
 func (s *State) checkLabelsKeepFiles(host *api.Node) error {
 	for _, svc := range s.Services() {

@@ -150,3 +150,15 @@ func TestARestoreDoesNotTakeAHomeOutOfData(t *testing.T) {
 		t.Errorf("it is data through %d", l.Svc().DataHomeThrough)
 	}
 }
+
+func TestARollbackTakesNoHostOffAFolderThatTheRunningRolloutHasAdded(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	applyRun(l, false, func(run *api.Run) { run.Data, run.Replace = "new", api.Run_REPLACE_STOP_FIRST })
+	running := opened(l, "v2")
+	rejected(l, rollback(), "fleetwave abort "+running)
+	l.Must(reach(running, 0))
+	rejected(l, rollback(), "run.data")
+	rejected(l, rollbackBy(&api.RollbackRequest{To: BuildID("v1")}), "run.data")
+	l.Must(abortOrder(running))
+}

@@ -144,6 +144,9 @@ func (s *State) rollBackSecret(svc *Service, cmd *api.Command, req *api.Rollback
 		return nil, err
 	}
 	hasIt := func(r *api.Release) bool { return versionIn(r.GetRun(), bad.Name).GetId() == bad.Id }
+	if err := svc.checkRunningKeepsFiles(); err != nil && hasIt(svc.Running().Release) {
+		return nil, err
+	}
 	broughtOnlyIt := func(r *api.Rollout) bool { return hasIt(r.Release) && !hasIt(r.Previous) && changesOnlySecrets(r) }
 	change := svc.changeOf(bad.Id)
 	if change == nil {
