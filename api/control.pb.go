@@ -7850,7 +7850,9 @@ type ClaimCommitRequest struct {
 	// By service: the culprit whose revert this builder has last tried, if that failed without being refused.
 	RevertSetbacks map[string]*Setback `protobuf:"bytes,4,rep,name=revert_setbacks,json=revertSetbacks,proto3" json:"revert_setbacks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// What this builder lacks for keeping services' builds apart, and how to mend that.
-	Lacks         string `protobuf:"bytes,5,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	Lacks string `protobuf:"bytes,5,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	// How many builds it runs at once. A builder of 0.4.0 does not say.
+	Jobs          uint32 `protobuf:"varint,9100,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7918,6 +7920,13 @@ func (x *ClaimCommitRequest) GetLacks() string {
 		return x.Lacks
 	}
 	return ""
+}
+
+func (x *ClaimCommitRequest) GetJobs() uint32 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
 }
 
 // A build that a builder could not finish, through no fault of the commit as far as it can tell.
@@ -9489,7 +9498,7 @@ const file_control_proto_rawDesc = "" +
 	"\apartial\x18\xf8\x05 \x01(\bR\apartial\x12\x19\n" +
 	"\adoubted\x18\xf9\x05 \x01(\bR\adoubted\x12\x11\n" +
 	"\x03tip\x18\x98C \x01(\tR\x03tip\x12&\n" +
-	"\x0ereading_digest\x18\x9c1 \x01(\tR\rreadingDigest\"\xa3\x05\n" +
+	"\x0ereading_digest\x18\x9c1 \x01(\tR\rreadingDigest\"\xb8\x05\n" +
 	"\x12ClaimCommitRequest\x12P\n" +
 	"\n" +
 	"unreadable\x18\x01 \x03(\v20.fleetwave.v1.ClaimCommitRequest.UnreadableEntryR\n" +
@@ -9497,7 +9506,8 @@ const file_control_proto_rawDesc = "" +
 	"\vread_ms_ago\x18\x02 \x03(\v2/.fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntryR\treadMsAgo\x12J\n" +
 	"\bsetbacks\x18\x03 \x03(\v2..fleetwave.v1.ClaimCommitRequest.SetbacksEntryR\bsetbacks\x12]\n" +
 	"\x0frevert_setbacks\x18\x04 \x03(\v24.fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntryR\x0erevertSetbacks\x12\x14\n" +
-	"\x05lacks\x18\x05 \x01(\tR\x05lacks\x1a=\n" +
+	"\x05lacks\x18\x05 \x01(\tR\x05lacks\x12\x13\n" +
+	"\x04jobs\x18\x8cG \x01(\rR\x04jobs\x1a=\n" +
 	"\x0fUnreadableEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
