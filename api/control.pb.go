@@ -1820,7 +1820,9 @@ func (x *PendingSettings) GetDueSecrets() []string {
 }
 
 type ListServicesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cursor of an earlier answer. The services whose records have not changed since may then be left out.
+	ChangedSince  string `protobuf:"bytes,1200,opt,name=changed_since,json=changedSince,proto3" json:"changed_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1855,9 +1857,20 @@ func (*ListServicesRequest) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
+func (x *ListServicesRequest) GetChangedSince() string {
+	if x != nil {
+		return x.ChangedSince
+	}
+	return ""
+}
+
 type ListServicesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Services      []*GetServiceResponse  `protobuf:"bytes,1,rep,name=services,proto3" json:"services,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Services []*GetServiceResponse  `protobuf:"bytes,1,rep,name=services,proto3" json:"services,omitempty"`
+	// Only admins and builders get one.
+	Cursor string `protobuf:"bytes,1200,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The other services are as in the earlier answer, and none has been deleted.
+	OnlyChanged   bool `protobuf:"varint,1201,opt,name=only_changed,json=onlyChanged,proto3" json:"only_changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1897,6 +1910,20 @@ func (x *ListServicesResponse) GetServices() []*GetServiceResponse {
 		return x.Services
 	}
 	return nil
+}
+
+func (x *ListServicesResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListServicesResponse) GetOnlyChanged() bool {
+	if x != nil {
+		return x.OnlyChanged
+	}
+	return false
 }
 
 type RegisterBuildRequest struct {
@@ -8948,10 +8975,13 @@ const file_control_proto_rawDesc = "" +
 	"\x11retried_revisions\x18\n" +
 	" \x03(\rR\x10retriedRevisions\x12 \n" +
 	"\vdue_secrets\x18\xec@ \x03(\tR\n" +
-	"dueSecrets\"\x15\n" +
-	"\x13ListServicesRequest\"T\n" +
+	"dueSecrets\";\n" +
+	"\x13ListServicesRequest\x12$\n" +
+	"\rchanged_since\x18\xb0\t \x01(\tR\fchangedSince\"\x91\x01\n" +
 	"\x14ListServicesResponse\x12<\n" +
-	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\xa8\x02\n" +
+	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\x12\x17\n" +
+	"\x06cursor\x18\xb0\t \x01(\tR\x06cursor\x12\"\n" +
+	"\fonly_changed\x18\xb1\t \x01(\bR\vonlyChanged\"\xa8\x02\n" +
 	"\x14RegisterBuildRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +

@@ -1457,9 +1457,11 @@ type Greeting struct {
 	// In the first greeting: where the sender now listens, if it has moved and no leader has recorded that.
 	MovedTo string `protobuf:"bytes,590,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
 	// In the first greeting: the connection passes through another controller, since the sender cannot reach this one.
-	ByDetour      bool `protobuf:"varint,591,opt,name=by_detour,json=byDetour,proto3" json:"by_detour,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ByDetour bool `protobuf:"varint,591,opt,name=by_detour,json=byDetour,proto3" json:"by_detour,omitempty"`
+	// The sender understands FromLeader.catalogue_has_same_hosts.
+	KeepsCatalogueHosts bool `protobuf:"varint,1200,opt,name=keeps_catalogue_hosts,json=keepsCatalogueHosts,proto3" json:"keeps_catalogue_hosts,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
@@ -1520,6 +1522,13 @@ func (x *Greeting) GetByDetour() bool {
 	return false
 }
 
+func (x *Greeting) GetKeepsCatalogueHosts() bool {
+	if x != nil {
+		return x.KeepsCatalogueHosts
+	}
+	return false
+}
+
 // The leader sends one of these at least twice a second, and expects a message back as often. The first on a connection
 // is complete, and later ones hold only what has changed.
 type FromLeader struct {
@@ -1540,9 +1549,15 @@ type FromLeader struct {
 	// There is a service of which this leader may show no status yet.
 	StatusesMissing bool `protobuf:"varint,5900,opt,name=statuses_missing,json=statusesMissing,proto3" json:"statuses_missing,omitempty"`
 	// To stores only.
-	Catalogue     *Catalogue `protobuf:"bytes,9,opt,name=catalogue,proto3" json:"catalogue,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Catalogue *Catalogue `protobuf:"bytes,9,opt,name=catalogue,proto3" json:"catalogue,omitempty"`
+	// By service: the racks that have been taken out of a large status. See statuspack.Pack.
+	PackedRacks map[string][]byte `protobuf:"bytes,1201,rep,name=packed_racks,json=packedRacks,proto3" json:"packed_racks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The leader takes partial aggregates.
+	TakesPartialAggregates bool `protobuf:"varint,1200,opt,name=takes_partial_aggregates,json=takesPartialAggregates,proto3" json:"takes_partial_aggregates,omitempty"`
+	// Its hosts are left out, because they are those of the last one on this connection.
+	CatalogueHasSameHosts bool `protobuf:"varint,1202,opt,name=catalogue_has_same_hosts,json=catalogueHasSameHosts,proto3" json:"catalogue_has_same_hosts,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FromLeader) Reset() {
@@ -1650,6 +1665,27 @@ func (x *FromLeader) GetCatalogue() *Catalogue {
 		return x.Catalogue
 	}
 	return nil
+}
+
+func (x *FromLeader) GetPackedRacks() map[string][]byte {
+	if x != nil {
+		return x.PackedRacks
+	}
+	return nil
+}
+
+func (x *FromLeader) GetTakesPartialAggregates() bool {
+	if x != nil {
+		return x.TakesPartialAggregates
+	}
+	return false
+}
+
+func (x *FromLeader) GetCatalogueHasSameHosts() bool {
+	if x != nil {
+		return x.CatalogueHasSameHosts
+	}
+	return false
 }
 
 // The sum of a relay's fresh reports. The first on a connection has everything, and later ones what has changed.
@@ -1936,7 +1972,10 @@ type Aggregate struct {
 	// The epoch of the relay's goal of the service.
 	GoalEpoch uint64 `protobuf:"varint,580,opt,name=goal_epoch,json=goalEpoch,proto3" json:"goal_epoch,omitempty"`
 	// That goal says that the service has been deleted.
-	GoalDeleted   bool `protobuf:"varint,5900,opt,name=goal_deleted,json=goalDeleted,proto3" json:"goal_deleted,omitempty"`
+	GoalDeleted bool `protobuf:"varint,5900,opt,name=goal_deleted,json=goalDeleted,proto3" json:"goal_deleted,omitempty"`
+	// If this is set the aggregate is partial: its facts are about these hosts, and what has been said of others still holds. They
+	// include all that have changed since the service's last whole aggregate, so it makes earlier partial ones needless.
+	OnlyHosts     []byte `protobuf:"bytes,1200,opt,name=only_hosts,json=onlyHosts,proto3,oneof" json:"only_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2011,6 +2050,13 @@ func (x *Aggregate) GetGoalDeleted() bool {
 		return x.GoalDeleted
 	}
 	return false
+}
+
+func (x *Aggregate) GetOnlyHosts() []byte {
+	if x != nil {
+		return x.OnlyHosts
+	}
+	return nil
 }
 
 type FactSet struct {
@@ -2620,13 +2666,14 @@ const file_link_proto_rawDesc = "" +
 	"\asummary\x18\x02 \x01(\v2\x15.fleetwave.v1.SummaryR\asummary\x12*\n" +
 	"\x04asks\x18\x03 \x01(\v2\x16.fleetwave.v1.AskBatchR\x04asks\x120\n" +
 	"\x06proofs\x18\x04 \x03(\v2\x18.fleetwave.v1.ProofBatchR\x06proofs\x125\n" +
-	"\tinventory\x18\x05 \x01(\v2\x17.fleetwave.v1.InventoryR\tinventory\"\xa8\x01\n" +
+	"\tinventory\x18\x05 \x01(\v2\x17.fleetwave.v1.InventoryR\tinventory\"\xdd\x01\n" +
 	"\bGreeting\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x125\n" +
 	"\vmember_list\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\n" +
 	"memberList\x12\x1a\n" +
 	"\bmoved_to\x18\xce\x04 \x01(\tR\amovedTo\x12\x1c\n" +
-	"\tby_detour\x18\xcf\x04 \x01(\bR\bbyDetour\"\xac\x04\n" +
+	"\tby_detour\x18\xcf\x04 \x01(\bR\bbyDetour\x123\n" +
+	"\x15keeps_catalogue_hosts\x18\xb0\t \x01(\bR\x13keepsCatalogueHosts\"\xb0\x06\n" +
 	"\n" +
 	"FromLeader\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x125\n" +
@@ -2644,7 +2691,13 @@ const file_link_proto_rawDesc = "" +
 	"challenges\x127\n" +
 	"\bstatuses\x18\b \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bstatuses\x12*\n" +
 	"\x10statuses_missing\x18\x8c. \x01(\bR\x0fstatusesMissing\x125\n" +
-	"\tcatalogue\x18\t \x01(\v2\x17.fleetwave.v1.CatalogueR\tcatalogueB\x0f\n" +
+	"\tcatalogue\x18\t \x01(\v2\x17.fleetwave.v1.CatalogueR\tcatalogue\x12M\n" +
+	"\fpacked_racks\x18\xb1\t \x03(\v2).fleetwave.v1.FromLeader.PackedRacksEntryR\vpackedRacks\x129\n" +
+	"\x18takes_partial_aggregates\x18\xb0\t \x01(\bR\x16takesPartialAggregates\x128\n" +
+	"\x18catalogue_has_same_hosts\x18\xb2\t \x01(\bR\x15catalogueHasSameHosts\x1a>\n" +
+	"\x10PackedRacksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\x0f\n" +
 	"\r_absent_hosts\"\xb3\x01\n" +
 	"\aSummary\x12(\n" +
 	"\rpresent_hosts\x18\x01 \x01(\fH\x00R\fpresentHosts\x88\x01\x01\x127\n" +
@@ -2669,7 +2722,7 @@ const file_link_proto_rawDesc = "" +
 	"\x16hosts_by_failure_score\x18\x04 \x03(\rR\x13hostsByFailureScore\x123\n" +
 	"\x16hosts_by_latency_score\x18\x05 \x03(\rR\x13hostsByLatencyScore\x123\n" +
 	"\x16hosts_by_least_failing\x18\x06 \x03(\rR\x13hostsByLeastFailing\x121\n" +
-	"\x15hosts_by_most_failing\x18\a \x03(\rR\x12hostsByMostFailing\"\xc0\x02\n" +
+	"\x15hosts_by_most_failing\x18\a \x03(\rR\x12hostsByMostFailing\"\xf4\x02\n" +
 	"\tAggregate\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12+\n" +
 	"\x05facts\x18\x02 \x03(\v2\x15.fleetwave.v1.FactSetR\x05facts\x12A\n" +
@@ -2677,10 +2730,13 @@ const file_link_proto_rawDesc = "" +
 	"\x05flows\x18\x04 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\x12\x1e\n" +
 	"\n" +
 	"goal_epoch\x18\xc4\x04 \x01(\x04R\tgoalEpoch\x12\"\n" +
-	"\fgoal_deleted\x18\x8c. \x01(\bR\vgoalDeleted\x1a;\n" +
+	"\fgoal_deleted\x18\x8c. \x01(\bR\vgoalDeleted\x12#\n" +
+	"\n" +
+	"only_hosts\x18\xb0\t \x01(\fH\x00R\tonlyHosts\x88\x01\x01\x1a;\n" +
 	"\rTroublesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"G\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
+	"\v_only_hosts\"G\n" +
 	"\aFactSet\x12&\n" +
 	"\x04fact\x18\x01 \x01(\v2\x12.fleetwave.v1.FactR\x04fact\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\fR\x05hosts\"P\n" +
@@ -2735,7 +2791,7 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_link_proto_goTypes = []any{
 	(Fact_Kind)(0),          // 0: fleetwave.v1.Fact.Kind
 	(*HostToRelay)(nil),     // 1: fleetwave.v1.HostToRelay
@@ -2768,34 +2824,35 @@ var file_link_proto_goTypes = []any{
 	(*Catalogue)(nil),       // 28: fleetwave.v1.Catalogue
 	(*CatalogueEntry)(nil),  // 29: fleetwave.v1.CatalogueEntry
 	(*Inventory)(nil),       // 30: fleetwave.v1.Inventory
-	nil,                     // 31: fleetwave.v1.Aggregate.TroublesEntry
-	nil,                     // 32: fleetwave.v1.Catalogue.HostsEntry
-	(*RequestCounts)(nil),   // 33: fleetwave.v1.RequestCounts
-	(*Signed)(nil),          // 34: fleetwave.v1.Signed
-	(*Neighbourhood)(nil),   // 35: fleetwave.v1.Neighbourhood
-	(*Flow)(nil),            // 36: fleetwave.v1.Flow
-	(*Node)(nil),            // 37: fleetwave.v1.Node
-	(*ServiceStatus)(nil),   // 38: fleetwave.v1.ServiceStatus
-	(*Stage)(nil),           // 39: fleetwave.v1.Stage
-	(*Build)(nil),           // 40: fleetwave.v1.Build
-	(*Selector)(nil),        // 41: fleetwave.v1.Selector
+	nil,                     // 31: fleetwave.v1.FromLeader.PackedRacksEntry
+	nil,                     // 32: fleetwave.v1.Aggregate.TroublesEntry
+	nil,                     // 33: fleetwave.v1.Catalogue.HostsEntry
+	(*RequestCounts)(nil),   // 34: fleetwave.v1.RequestCounts
+	(*Signed)(nil),          // 35: fleetwave.v1.Signed
+	(*Neighbourhood)(nil),   // 36: fleetwave.v1.Neighbourhood
+	(*Flow)(nil),            // 37: fleetwave.v1.Flow
+	(*Node)(nil),            // 38: fleetwave.v1.Node
+	(*ServiceStatus)(nil),   // 39: fleetwave.v1.ServiceStatus
+	(*Stage)(nil),           // 40: fleetwave.v1.Stage
+	(*Build)(nil),           // 41: fleetwave.v1.Build
+	(*Selector)(nil),        // 42: fleetwave.v1.Selector
 }
 var file_link_proto_depIdxs = []int32{
 	4,  // 0: fleetwave.v1.HostToRelay.report:type_name -> fleetwave.v1.Report
 	7,  // 1: fleetwave.v1.HostToRelay.ask:type_name -> fleetwave.v1.Ask
 	15, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
 	2,  // 3: fleetwave.v1.HostToRelay.traffic:type_name -> fleetwave.v1.HostTraffic
-	33, // 4: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	33, // 5: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
-	34, // 6: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
-	34, // 7: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
-	35, // 8: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
+	34, // 4: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	34, // 5: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
+	35, // 6: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
+	35, // 7: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
+	36, // 8: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
 	13, // 9: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
 	14, // 10: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
 	5,  // 11: fleetwave.v1.Report.services:type_name -> fleetwave.v1.ServiceReport
 	6,  // 12: fleetwave.v1.Report.facts:type_name -> fleetwave.v1.Fact
 	6,  // 13: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
-	36, // 14: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
+	37, // 14: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
 	0,  // 15: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
 	8,  // 16: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
 	8,  // 17: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
@@ -2804,42 +2861,43 @@ var file_link_proto_depIdxs = []int32{
 	12, // 20: fleetwave.v1.Grant.out_of_turn:type_name -> fleetwave.v1.HostOfService
 	11, // 21: fleetwave.v1.Grant.starts_elsewhere:type_name -> fleetwave.v1.StartsElsewhere
 	10, // 22: fleetwave.v1.Grant.witnesses:type_name -> fleetwave.v1.Witnesses
-	34, // 23: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
+	35, // 23: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
 	17, // 24: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
 	19, // 25: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
 	25, // 26: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
 	27, // 27: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
 	30, // 28: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	34, // 29: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
-	34, // 30: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	37, // 31: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	34, // 32: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	34, // 33: fleetwave.v1.FromLeader.dismissals:type_name -> fleetwave.v1.Signed
+	35, // 29: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
+	35, // 30: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	38, // 31: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	35, // 32: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	35, // 33: fleetwave.v1.FromLeader.dismissals:type_name -> fleetwave.v1.Signed
 	26, // 34: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
 	14, // 35: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	38, // 36: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	39, // 36: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
 	28, // 37: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	23, // 38: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	20, // 39: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
-	21, // 40: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
-	22, // 41: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
-	22, // 42: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
-	24, // 43: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	31, // 44: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	36, // 45: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	6,  // 46: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	8,  // 47: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	34, // 48: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	29, // 49: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	32, // 50: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
-	39, // 51: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	40, // 52: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
-	41, // 53: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	31, // 38: fleetwave.v1.FromLeader.packed_racks:type_name -> fleetwave.v1.FromLeader.PackedRacksEntry
+	23, // 39: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	20, // 40: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
+	21, // 41: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
+	22, // 42: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
+	22, // 43: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
+	24, // 44: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	32, // 45: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	37, // 46: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	6,  // 47: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	8,  // 48: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	35, // 49: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	29, // 50: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	33, // 51: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
+	40, // 52: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	41, // 53: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
+	42, // 54: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -2852,13 +2910,14 @@ func file_link_proto_init() {
 	file_swarm_proto_init()
 	file_link_proto_msgTypes[17].OneofWrappers = []any{}
 	file_link_proto_msgTypes[18].OneofWrappers = []any{}
+	file_link_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
