@@ -82,7 +82,7 @@ func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SteerRequest_Action.Descriptor instead.
 func (SteerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35, 0}
+	return file_control_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type ChangeNodeRequest_Action int32
@@ -148,7 +148,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51, 0}
+	return file_control_proto_rawDescGZIP(), []int{53, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -204,7 +204,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63, 0}
+	return file_control_proto_rawDescGZIP(), []int{65, 0}
 }
 
 type Done struct {
@@ -2058,7 +2058,9 @@ type RegisterBuildResponse struct {
 	Stores    []*Node `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
 	// The build to upload against: one of the request's bases if the stores have one, and otherwise the build that the
 	// fleet holds.
-	Base          string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
+	Base string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
+	// Those of the stores that should be tried last.
+	StoresToAvoid []string `protobuf:"bytes,860,rep,name=stores_to_avoid,json=storesToAvoid,proto3" json:"stores_to_avoid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2112,6 +2114,13 @@ func (x *RegisterBuildResponse) GetBase() string {
 		return x.Base
 	}
 	return ""
+}
+
+func (x *RegisterBuildResponse) GetStoresToAvoid() []string {
+	if x != nil {
+		return x.StoresToAvoid
+	}
+	return nil
 }
 
 // Once signed by the fleet, this certifies that a manifest came from a builder, or from an operator who may deploy.
@@ -2168,6 +2177,86 @@ func (x *BuildSignature) GetService() string {
 	return ""
 }
 
+type GetStoresToAvoidRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStoresToAvoidRequest) Reset() {
+	*x = GetStoresToAvoidRequest{}
+	mi := &file_control_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStoresToAvoidRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStoresToAvoidRequest) ProtoMessage() {}
+
+func (x *GetStoresToAvoidRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStoresToAvoidRequest.ProtoReflect.Descriptor instead.
+func (*GetStoresToAvoidRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{24}
+}
+
+type GetStoresToAvoidResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stores        []string               `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStoresToAvoidResponse) Reset() {
+	*x = GetStoresToAvoidResponse{}
+	mi := &file_control_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStoresToAvoidResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStoresToAvoidResponse) ProtoMessage() {}
+
+func (x *GetStoresToAvoidResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStoresToAvoidResponse.ProtoReflect.Descriptor instead.
+func (*GetStoresToAvoidResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *GetStoresToAvoidResponse) GetStores() []string {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
 type GetBuildRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A unique prefix will do, here and for rollouts and commits.
@@ -2178,7 +2267,7 @@ type GetBuildRequest struct {
 
 func (x *GetBuildRequest) Reset() {
 	*x = GetBuildRequest{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2279,7 @@ func (x *GetBuildRequest) String() string {
 func (*GetBuildRequest) ProtoMessage() {}
 
 func (x *GetBuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2292,7 @@ func (x *GetBuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBuildRequest.ProtoReflect.Descriptor instead.
 func (*GetBuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetBuildRequest) GetBuild() string {
@@ -2237,7 +2326,7 @@ type StartRolloutRequest struct {
 
 func (x *StartRolloutRequest) Reset() {
 	*x = StartRolloutRequest{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2338,7 @@ func (x *StartRolloutRequest) String() string {
 func (*StartRolloutRequest) ProtoMessage() {}
 
 func (x *StartRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2351,7 @@ func (x *StartRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRolloutRequest.ProtoReflect.Descriptor instead.
 func (*StartRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StartRolloutRequest) GetKey() string {
@@ -2346,7 +2435,7 @@ type GetRolloutRequest struct {
 
 func (x *GetRolloutRequest) Reset() {
 	*x = GetRolloutRequest{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2447,7 @@ func (x *GetRolloutRequest) String() string {
 func (*GetRolloutRequest) ProtoMessage() {}
 
 func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2460,7 @@ func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRolloutRequest.ProtoReflect.Descriptor instead.
 func (*GetRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetRolloutRequest) GetRollout() string {
@@ -2399,7 +2488,7 @@ type ListRolloutsRequest struct {
 
 func (x *ListRolloutsRequest) Reset() {
 	*x = ListRolloutsRequest{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2500,7 @@ func (x *ListRolloutsRequest) String() string {
 func (*ListRolloutsRequest) ProtoMessage() {}
 
 func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2513,7 @@ func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsRequest.ProtoReflect.Descriptor instead.
 func (*ListRolloutsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListRolloutsRequest) GetService() string {
@@ -2451,7 +2540,7 @@ type ListRolloutsResponse struct {
 
 func (x *ListRolloutsResponse) Reset() {
 	*x = ListRolloutsResponse{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2552,7 @@ func (x *ListRolloutsResponse) String() string {
 func (*ListRolloutsResponse) ProtoMessage() {}
 
 func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2565,7 @@ func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsResponse.ProtoReflect.Descriptor instead.
 func (*ListRolloutsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListRolloutsResponse) GetRollouts() []*Rollout {
@@ -2504,7 +2593,7 @@ type FindTargetRequest struct {
 
 func (x *FindTargetRequest) Reset() {
 	*x = FindTargetRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2605,7 @@ func (x *FindTargetRequest) String() string {
 func (*FindTargetRequest) ProtoMessage() {}
 
 func (x *FindTargetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2618,7 @@ func (x *FindTargetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindTargetRequest.ProtoReflect.Descriptor instead.
 func (*FindTargetRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FindTargetRequest) GetOrder() isFindTargetRequest_Order {
@@ -2633,7 +2722,7 @@ type FindTargetResponse struct {
 
 func (x *FindTargetResponse) Reset() {
 	*x = FindTargetResponse{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2734,7 @@ func (x *FindTargetResponse) String() string {
 func (*FindTargetResponse) ProtoMessage() {}
 
 func (x *FindTargetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2747,7 @@ func (x *FindTargetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindTargetResponse.ProtoReflect.Descriptor instead.
 func (*FindTargetResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FindTargetResponse) GetTarget() *OrderTarget {
@@ -2704,7 +2793,7 @@ type OrderTarget struct {
 
 func (x *OrderTarget) Reset() {
 	*x = OrderTarget{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2805,7 @@ func (x *OrderTarget) String() string {
 func (*OrderTarget) ProtoMessage() {}
 
 func (x *OrderTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2818,7 @@ func (x *OrderTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderTarget.ProtoReflect.Descriptor instead.
 func (*OrderTarget) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OrderTarget) GetRollout() string {
@@ -2799,7 +2888,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2900,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2913,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RollbackRequest) GetKey() string {
@@ -2910,7 +2999,7 @@ type ApproveRequest struct {
 
 func (x *ApproveRequest) Reset() {
 	*x = ApproveRequest{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3011,7 @@ func (x *ApproveRequest) String() string {
 func (*ApproveRequest) ProtoMessage() {}
 
 func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3024,7 @@ func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRequest.ProtoReflect.Descriptor instead.
 func (*ApproveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ApproveRequest) GetKey() string {
@@ -3002,7 +3091,7 @@ type LiftBarRequest struct {
 
 func (x *LiftBarRequest) Reset() {
 	*x = LiftBarRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3103,7 @@ func (x *LiftBarRequest) String() string {
 func (*LiftBarRequest) ProtoMessage() {}
 
 func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3116,7 @@ func (x *LiftBarRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftBarRequest.ProtoReflect.Descriptor instead.
 func (*LiftBarRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LiftBarRequest) GetKey() string {
@@ -3087,7 +3176,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3188,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3201,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SteerRequest) GetKey() string {
@@ -3189,7 +3278,7 @@ type GetCommitRequest struct {
 
 func (x *GetCommitRequest) Reset() {
 	*x = GetCommitRequest{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3290,7 @@ func (x *GetCommitRequest) String() string {
 func (*GetCommitRequest) ProtoMessage() {}
 
 func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3303,7 @@ func (x *GetCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetCommitRequest) GetService() string {
@@ -3279,7 +3368,7 @@ type GetCommitResponse struct {
 
 func (x *GetCommitResponse) Reset() {
 	*x = GetCommitResponse{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3380,7 @@ func (x *GetCommitResponse) String() string {
 func (*GetCommitResponse) ProtoMessage() {}
 
 func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3393,7 @@ func (x *GetCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetCommitResponse) GetService() string {
@@ -3498,7 +3587,7 @@ type CommitInStage struct {
 
 func (x *CommitInStage) Reset() {
 	*x = CommitInStage{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3599,7 @@ func (x *CommitInStage) String() string {
 func (*CommitInStage) ProtoMessage() {}
 
 func (x *CommitInStage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3612,7 @@ func (x *CommitInStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitInStage.ProtoReflect.Descriptor instead.
 func (*CommitInStage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CommitInStage) GetName() string {
@@ -3575,7 +3664,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3587,7 +3676,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3600,7 +3689,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PublishRequest) GetKey() string {
@@ -3650,7 +3739,7 @@ type CommitOrder struct {
 
 func (x *CommitOrder) Reset() {
 	*x = CommitOrder{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3662,7 +3751,7 @@ func (x *CommitOrder) String() string {
 func (*CommitOrder) ProtoMessage() {}
 
 func (x *CommitOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +3764,7 @@ func (x *CommitOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOrder.ProtoReflect.Descriptor instead.
 func (*CommitOrder) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CommitOrder) GetKey() string {
@@ -3717,7 +3806,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +3818,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +3831,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RebuildRequest) GetKey() string {
@@ -3782,7 +3871,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +3883,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +3896,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -3866,7 +3955,7 @@ type CommitTimes struct {
 
 func (x *CommitTimes) Reset() {
 	*x = CommitTimes{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3878,7 +3967,7 @@ func (x *CommitTimes) String() string {
 func (*CommitTimes) ProtoMessage() {}
 
 func (x *CommitTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3891,7 +3980,7 @@ func (x *CommitTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTimes.ProtoReflect.Descriptor instead.
 func (*CommitTimes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CommitTimes) GetQueueMs() int64 {
@@ -3941,7 +4030,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4042,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4055,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -3994,7 +4083,7 @@ type ListCanaryRunsRequest struct {
 
 func (x *ListCanaryRunsRequest) Reset() {
 	*x = ListCanaryRunsRequest{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4095,7 @@ func (x *ListCanaryRunsRequest) String() string {
 func (*ListCanaryRunsRequest) ProtoMessage() {}
 
 func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4108,7 @@ func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListCanaryRunsRequest) GetService() string {
@@ -4046,7 +4135,7 @@ type ListCanaryRunsResponse struct {
 
 func (x *ListCanaryRunsResponse) Reset() {
 	*x = ListCanaryRunsResponse{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4147,7 @@ func (x *ListCanaryRunsResponse) String() string {
 func (*ListCanaryRunsResponse) ProtoMessage() {}
 
 func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4160,7 @@ func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListCanaryRunsResponse) GetRuns() []*CanaryRun {
@@ -4101,7 +4190,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4202,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4215,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -4196,7 +4285,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4208,7 +4297,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4221,7 +4310,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -4253,7 +4342,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4265,7 +4354,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +4367,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -4345,7 +4434,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4357,7 +4446,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4370,7 +4459,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *HostService) GetService() string {
@@ -4458,7 +4547,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4470,7 +4559,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4483,7 +4572,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -4537,7 +4626,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4549,7 +4638,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4562,7 +4651,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -4596,7 +4685,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4608,7 +4697,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4621,7 +4710,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -4697,7 +4786,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4709,7 +4798,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4811,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -4748,7 +4837,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4760,7 +4849,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4773,7 +4862,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *FinishUpgradeRequest) GetKey() string {
@@ -4793,7 +4882,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4805,7 +4894,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4818,7 +4907,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -4846,7 +4935,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4858,7 +4947,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4871,7 +4960,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -4901,7 +4990,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4913,7 +5002,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4926,7 +5015,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -4963,7 +5052,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4975,7 +5064,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4988,7 +5077,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -5027,7 +5116,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5039,7 +5128,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5052,7 +5141,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 type DescribeResponse struct {
@@ -5098,14 +5187,16 @@ type DescribeResponse struct {
 	// Set by the leader only: for each host whose identity several agents use at once, their machines.
 	ClonedHosts map[string]string `protobuf:"bytes,601,rep,name=cloned_hosts,json=clonedHosts,proto3" json:"cloned_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// As in ServiceStatus. Relays and stores may not be linked yet either.
-	LeaderIsNew   bool `protobuf:"varint,680,opt,name=leader_is_new,json=leaderIsNew,proto3" json:"leader_is_new,omitempty"`
+	LeaderIsNew bool `protobuf:"varint,680,opt,name=leader_is_new,json=leaderIsNew,proto3" json:"leader_is_new,omitempty"`
+	// Those that publishers avoid for being much slower than the others.
+	SlowStores    []string `protobuf:"bytes,860,rep,name=slow_stores,json=slowStores,proto3" json:"slow_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5117,7 +5208,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5130,7 +5221,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -5315,6 +5406,13 @@ func (x *DescribeResponse) GetLeaderIsNew() bool {
 	return false
 }
 
+func (x *DescribeResponse) GetSlowStores() []string {
+	if x != nil {
+		return x.SlowStores
+	}
+	return nil
+}
+
 type OverruleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -5324,7 +5422,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5336,7 +5434,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5349,7 +5447,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -5371,7 +5469,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5383,7 +5481,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5396,7 +5494,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -5429,7 +5527,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5441,7 +5539,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5454,12 +5552,73 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *KeysRequest) GetKey() string {
 	if x != nil {
 		return x.Key
+	}
+	return ""
+}
+
+type HandOverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The controller that is to lead. If it leads already, nothing changes. If this is empty, the leader chooses among its followers.
+	To            string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandOverRequest) Reset() {
+	*x = HandOverRequest{}
+	mi := &file_control_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOverRequest) ProtoMessage() {}
+
+func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
+func (*HandOverRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *HandOverRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *HandOverRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *HandOverRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
 	}
 	return ""
 }
@@ -5472,7 +5631,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5484,7 +5643,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5497,7 +5656,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 type BackupPart struct {
@@ -5515,7 +5674,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5527,7 +5686,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5540,7 +5699,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -5582,7 +5741,7 @@ type SetRecoveryKeyRequest struct {
 
 func (x *SetRecoveryKeyRequest) Reset() {
 	*x = SetRecoveryKeyRequest{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5594,7 +5753,7 @@ func (x *SetRecoveryKeyRequest) String() string {
 func (*SetRecoveryKeyRequest) ProtoMessage() {}
 
 func (x *SetRecoveryKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5607,7 +5766,7 @@ func (x *SetRecoveryKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecoveryKeyRequest.ProtoReflect.Descriptor instead.
 func (*SetRecoveryKeyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SetRecoveryKeyRequest) GetKey() string {
@@ -5644,7 +5803,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5656,7 +5815,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5669,7 +5828,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *KeepRequest) GetKey() string {
@@ -5731,7 +5890,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5743,7 +5902,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5756,7 +5915,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -5777,7 +5936,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5789,7 +5948,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5802,7 +5961,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -5837,7 +5996,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5849,7 +6008,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5862,7 +6021,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -5892,7 +6051,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5904,7 +6063,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5917,7 +6076,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -6025,7 +6184,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6037,7 +6196,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6050,7 +6209,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -6401,7 +6560,7 @@ type ServiceHealth struct {
 
 func (x *ServiceHealth) Reset() {
 	*x = ServiceHealth{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6413,7 +6572,7 @@ func (x *ServiceHealth) String() string {
 func (*ServiceHealth) ProtoMessage() {}
 
 func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6426,7 +6585,7 @@ func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHealth.ProtoReflect.Descriptor instead.
 func (*ServiceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ServiceHealth) GetHosts() uint32 {
@@ -6513,7 +6672,7 @@ type KeptPrograms struct {
 
 func (x *KeptPrograms) Reset() {
 	*x = KeptPrograms{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6525,7 +6684,7 @@ func (x *KeptPrograms) String() string {
 func (*KeptPrograms) ProtoMessage() {}
 
 func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6538,7 +6697,7 @@ func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPrograms.ProtoReflect.Descriptor instead.
 func (*KeptPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *KeptPrograms) GetHosts() *SomeHosts {
@@ -6582,7 +6741,7 @@ type OldPrograms struct {
 
 func (x *OldPrograms) Reset() {
 	*x = OldPrograms{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6594,7 +6753,7 @@ func (x *OldPrograms) String() string {
 func (*OldPrograms) ProtoMessage() {}
 
 func (x *OldPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6607,7 +6766,7 @@ func (x *OldPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldPrograms.ProtoReflect.Descriptor instead.
 func (*OldPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *OldPrograms) GetKilled() *SomeHosts {
@@ -6663,7 +6822,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6675,7 +6834,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6688,7 +6847,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -6729,7 +6888,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6741,7 +6900,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6754,7 +6913,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *StageStatus) GetName() string {
@@ -6850,7 +7009,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6862,7 +7021,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6875,7 +7034,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -6968,7 +7127,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6980,7 +7139,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6993,7 +7152,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -7039,7 +7198,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7051,7 +7210,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7064,7 +7223,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -7111,7 +7270,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7123,7 +7282,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7136,7 +7295,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -7200,7 +7359,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7212,7 +7371,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7225,7 +7384,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -7266,7 +7425,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7278,7 +7437,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7291,7 +7450,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -7326,7 +7485,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7338,7 +7497,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7351,7 +7510,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Flow) GetBuild() string {
@@ -7416,7 +7575,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7428,7 +7587,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7441,7 +7600,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -7475,7 +7634,7 @@ type IntroduceRequest struct {
 
 func (x *IntroduceRequest) Reset() {
 	*x = IntroduceRequest{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7487,7 +7646,7 @@ func (x *IntroduceRequest) String() string {
 func (*IntroduceRequest) ProtoMessage() {}
 
 func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7500,7 +7659,7 @@ func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceRequest.ProtoReflect.Descriptor instead.
 func (*IntroduceRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *IntroduceRequest) GetCertificate() []byte {
@@ -7520,7 +7679,7 @@ type IntroduceResponse struct {
 
 func (x *IntroduceResponse) Reset() {
 	*x = IntroduceResponse{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7532,7 +7691,7 @@ func (x *IntroduceResponse) String() string {
 func (*IntroduceResponse) ProtoMessage() {}
 
 func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7545,7 +7704,7 @@ func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceResponse.ProtoReflect.Descriptor instead.
 func (*IntroduceResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *IntroduceResponse) GetOffRecord() []byte {
@@ -7565,7 +7724,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7577,7 +7736,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7590,7 +7749,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -7617,7 +7776,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7629,7 +7788,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7642,7 +7801,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -7688,7 +7847,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7700,7 +7859,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7713,7 +7872,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{94}
 }
 
 type GetRosterRequest struct {
@@ -7724,7 +7883,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7736,7 +7895,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7749,7 +7908,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{92}
+	return file_control_proto_rawDescGZIP(), []int{95}
 }
 
 type ObserveCommitsRequest struct {
@@ -7775,7 +7934,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7787,7 +7946,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7800,7 +7959,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{93}
+	return file_control_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -7886,7 +8045,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7898,7 +8057,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7911,7 +8070,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{94}
+	return file_control_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -7971,7 +8130,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7983,7 +8142,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7996,7 +8155,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{95}
+	return file_control_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Setback) GetCommit() string {
@@ -8051,7 +8210,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8063,7 +8222,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8076,7 +8235,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{96}
+	return file_control_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -8155,7 +8314,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8167,7 +8326,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8180,7 +8339,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{97}
+	return file_control_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Change) GetCommit() string {
@@ -8207,7 +8366,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8219,7 +8378,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8232,7 +8391,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{98}
+	return file_control_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -8274,7 +8433,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8286,7 +8445,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8299,7 +8458,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{99}
+	return file_control_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -8417,7 +8576,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8429,7 +8588,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8442,7 +8601,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{100}
+	return file_control_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -8521,7 +8680,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8533,7 +8692,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8546,7 +8705,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{101}
+	return file_control_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -8605,7 +8764,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8617,7 +8776,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8630,7 +8789,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{102}
+	return file_control_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -8684,7 +8843,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[103]
+	mi := &file_control_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8696,7 +8855,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[103]
+	mi := &file_control_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8709,7 +8868,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{103}
+	return file_control_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -8993,14 +9152,18 @@ const file_control_proto_rawDesc = "" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12\x1e\n" +
 	"\bunproven\x18\t \x01(\bB\x02\x18\x01R\bunproven\x12'\n" +
 	"\x04tree\x18\x98C \x01(\v2\x12.fleetwave.v1.TreeR\x04tree\x12\x1a\n" +
-	"\bgiven_up\x18\x88@ \x01(\bR\agivenUp\"\x86\x01\n" +
+	"\bgiven_up\x18\x88@ \x01(\bR\agivenUp\"\xaf\x01\n" +
 	"\x15RegisterBuildResponse\x12-\n" +
 	"\tsignature\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +
 	"\x06stores\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\x06stores\x12\x12\n" +
-	"\x04base\x18\x03 \x01(\tR\x04base\"@\n" +
+	"\x04base\x18\x03 \x01(\tR\x04base\x12'\n" +
+	"\x0fstores_to_avoid\x18\xdc\x06 \x03(\tR\rstoresToAvoid\"@\n" +
 	"\x0eBuildSignature\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x18\n" +
-	"\aservice\x18\x02 \x01(\tR\aservice\"'\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\"\x19\n" +
+	"\x17GetStoresToAvoidRequest\"2\n" +
+	"\x18GetStoresToAvoidResponse\x12\x16\n" +
+	"\x06stores\x18\x01 \x03(\tR\x06stores\"'\n" +
 	"\x0fGetBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"\xbe\x02\n" +
 	"\x13StartRolloutRequest\x12\x10\n" +
@@ -9252,7 +9415,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04what\x18\x03 \x01(\tR\x04what\x12\x19\n" +
 	"\adropped\x18\xc4\x04 \x01(\rR\adropped\"\x11\n" +
-	"\x0fDescribeRequest\"\xda\f\n" +
+	"\x0fDescribeRequest\"\xfc\f\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x16\n" +
@@ -9283,7 +9446,9 @@ const file_control_proto_rawDesc = "" +
 	"\x13cannot_lead_because\x18\xf5\x03 \x01(\tR\x11cannotLeadBecause\x12\x18\n" +
 	"\atoo_old\x18\xd8\x04 \x03(\tR\x06tooOld\x12S\n" +
 	"\fcloned_hosts\x18\xd9\x04 \x03(\v2/.fleetwave.v1.DescribeResponse.ClonedHostsEntryR\vclonedHosts\x12#\n" +
-	"\rleader_is_new\x18\xa8\x05 \x01(\bR\vleaderIsNew\x1a?\n" +
+	"\rleader_is_new\x18\xa8\x05 \x01(\bR\vleaderIsNew\x12 \n" +
+	"\vslow_stores\x18\xdc\x06 \x03(\tR\n" +
+	"slowStores\x1a?\n" +
 	"\x11StoresBehindEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a@\n" +
@@ -9317,7 +9482,11 @@ const file_control_proto_rawDesc = "" +
 	"\x0eACTION_PROMOTE\x10\x02\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x03\"\x1f\n" +
 	"\vKeysRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\x0f\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"K\n" +
+	"\x0fHandOverRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x0f\n" +
 	"\rBackupRequest\"\x8a\x01\n" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
@@ -9627,7 +9796,7 @@ const file_control_proto_rawDesc = "" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\x12&\n" +
 	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith\x12(\n" +
 	"\x0fcommands_digest\x18\x9c1 \x01(\tR\x0ecommandsDigest\x12\x19\n" +
-	"\aoverdue\x18\xd0A \x01(\bR\aoverdue2\xa8\x1a\n" +
+	"\aoverdue\x18\xd0A \x01(\bR\aoverdue2\xca\x1b\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -9639,7 +9808,8 @@ const file_control_proto_rawDesc = "" +
 	"\tSetSecret\x12\x1e.fleetwave.v1.SetSecretRequest\x1a\x1f.fleetwave.v1.SetSecretResponse\x12R\n" +
 	"\vListSecrets\x12 .fleetwave.v1.ListSecretsRequest\x1a!.fleetwave.v1.ListSecretsResponse\x12E\n" +
 	"\fDeleteSecret\x12!.fleetwave.v1.DeleteSecretRequest\x1a\x12.fleetwave.v1.Done\x12X\n" +
-	"\rRegisterBuild\x12\".fleetwave.v1.RegisterBuildRequest\x1a#.fleetwave.v1.RegisterBuildResponse\x12>\n" +
+	"\rRegisterBuild\x12\".fleetwave.v1.RegisterBuildRequest\x1a#.fleetwave.v1.RegisterBuildResponse\x12a\n" +
+	"\x10GetStoresToAvoid\x12%.fleetwave.v1.GetStoresToAvoidRequest\x1a&.fleetwave.v1.GetStoresToAvoidResponse\x12>\n" +
 	"\bGetBuild\x12\x1d.fleetwave.v1.GetBuildRequest\x1a\x13.fleetwave.v1.Build\x12H\n" +
 	"\fStartRollout\x12!.fleetwave.v1.StartRolloutRequest\x1a\x15.fleetwave.v1.Rollout\x12D\n" +
 	"\n" +
@@ -9672,7 +9842,8 @@ const file_control_proto_rawDesc = "" +
 	"\rFinishUpgrade\x12\".fleetwave.v1.FinishUpgradeRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tListAudit\x12\x1e.fleetwave.v1.ListAuditRequest\x1a\x1f.fleetwave.v1.ListAuditResponse\x12L\n" +
 	"\tGetKeyUse\x12\x1e.fleetwave.v1.GetKeyUseRequest\x1a\x1f.fleetwave.v1.GetKeyUseResponse\x12M\n" +
-	"\x10ChangeController\x12%.fleetwave.v1.ChangeControllerRequest\x1a\x12.fleetwave.v1.Done\x12A\n" +
+	"\x10ChangeController\x12%.fleetwave.v1.ChangeControllerRequest\x1a\x12.fleetwave.v1.Done\x12=\n" +
+	"\bHandOver\x12\x1d.fleetwave.v1.HandOverRequest\x1a\x12.fleetwave.v1.Done\x12A\n" +
 	"\x06Backup\x12\x1b.fleetwave.v1.BackupRequest\x1a\x18.fleetwave.v1.BackupPart0\x01\x12;\n" +
 	"\n" +
 	"RotateKeys\x12\x19.fleetwave.v1.KeysRequest\x1a\x12.fleetwave.v1.Done\x12;\n" +
@@ -9718,7 +9889,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 116)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 119)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -9747,242 +9918,245 @@ var file_control_proto_goTypes = []any{
 	(*RegisterBuildRequest)(nil),        // 24: fleetwave.v1.RegisterBuildRequest
 	(*RegisterBuildResponse)(nil),       // 25: fleetwave.v1.RegisterBuildResponse
 	(*BuildSignature)(nil),              // 26: fleetwave.v1.BuildSignature
-	(*GetBuildRequest)(nil),             // 27: fleetwave.v1.GetBuildRequest
-	(*StartRolloutRequest)(nil),         // 28: fleetwave.v1.StartRolloutRequest
-	(*GetRolloutRequest)(nil),           // 29: fleetwave.v1.GetRolloutRequest
-	(*ListRolloutsRequest)(nil),         // 30: fleetwave.v1.ListRolloutsRequest
-	(*ListRolloutsResponse)(nil),        // 31: fleetwave.v1.ListRolloutsResponse
-	(*FindTargetRequest)(nil),           // 32: fleetwave.v1.FindTargetRequest
-	(*FindTargetResponse)(nil),          // 33: fleetwave.v1.FindTargetResponse
-	(*OrderTarget)(nil),                 // 34: fleetwave.v1.OrderTarget
-	(*RollbackRequest)(nil),             // 35: fleetwave.v1.RollbackRequest
-	(*ApproveRequest)(nil),              // 36: fleetwave.v1.ApproveRequest
-	(*LiftBarRequest)(nil),              // 37: fleetwave.v1.LiftBarRequest
-	(*SteerRequest)(nil),                // 38: fleetwave.v1.SteerRequest
-	(*GetCommitRequest)(nil),            // 39: fleetwave.v1.GetCommitRequest
-	(*GetCommitResponse)(nil),           // 40: fleetwave.v1.GetCommitResponse
-	(*CommitInStage)(nil),               // 41: fleetwave.v1.CommitInStage
-	(*PublishRequest)(nil),              // 42: fleetwave.v1.PublishRequest
-	(*CommitOrder)(nil),                 // 43: fleetwave.v1.CommitOrder
-	(*RebuildRequest)(nil),              // 44: fleetwave.v1.RebuildRequest
-	(*ListCommitsRequest)(nil),          // 45: fleetwave.v1.ListCommitsRequest
-	(*CommitTimes)(nil),                 // 46: fleetwave.v1.CommitTimes
-	(*ListCommitsResponse)(nil),         // 47: fleetwave.v1.ListCommitsResponse
-	(*ListCanaryRunsRequest)(nil),       // 48: fleetwave.v1.ListCanaryRunsRequest
-	(*ListCanaryRunsResponse)(nil),      // 49: fleetwave.v1.ListCanaryRunsResponse
-	(*ListHostsRequest)(nil),            // 50: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 51: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 52: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 53: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 54: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 55: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 56: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 57: fleetwave.v1.CreateTokenResponse
-	(*FinishUpgradeRequest)(nil),        // 58: fleetwave.v1.FinishUpgradeRequest
-	(*SetLimitsRequest)(nil),            // 59: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 60: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 61: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 62: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 63: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 64: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 65: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 66: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 67: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 68: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 69: fleetwave.v1.BackupPart
-	(*SetRecoveryKeyRequest)(nil),       // 70: fleetwave.v1.SetRecoveryKeyRequest
-	(*KeepRequest)(nil),                 // 71: fleetwave.v1.KeepRequest
-	(*RestoreResponse)(nil),             // 72: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 73: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 74: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 75: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 76: fleetwave.v1.ServiceStatus
-	(*ServiceHealth)(nil),               // 77: fleetwave.v1.ServiceHealth
-	(*KeptPrograms)(nil),                // 78: fleetwave.v1.KeptPrograms
-	(*OldPrograms)(nil),                 // 79: fleetwave.v1.OldPrograms
-	(*SomeHosts)(nil),                   // 80: fleetwave.v1.SomeHosts
-	(*StageStatus)(nil),                 // 81: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 82: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 83: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 84: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 85: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 86: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 87: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 88: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 89: fleetwave.v1.EnrolRequest
-	(*IntroduceRequest)(nil),            // 90: fleetwave.v1.IntroduceRequest
-	(*IntroduceResponse)(nil),           // 91: fleetwave.v1.IntroduceResponse
-	(*RenewRequest)(nil),                // 92: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 93: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 94: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 95: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 96: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 97: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 98: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 99: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 100: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 101: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 102: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 103: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 104: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 105: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 106: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 107: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 108: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 109: fleetwave.v1.DescribeResponse.StoresBehindEntry
-	nil,                                 // 110: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 111: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 112: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 113: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 114: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 115: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 116: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 117: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 118: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 119: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 120: fleetwave.v1.Stamp
-	(*Release)(nil),                     // 121: fleetwave.v1.Release
-	(*Selector)(nil),                    // 122: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 123: fleetwave.v1.Stage
-	(*Tree)(nil),                        // 124: fleetwave.v1.Tree
-	(*Signed)(nil),                      // 125: fleetwave.v1.Signed
-	(*Node)(nil),                        // 126: fleetwave.v1.Node
-	(*Policy)(nil),                      // 127: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 128: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 129: fleetwave.v1.Commit
-	(CommitState_Reason)(0),             // 130: fleetwave.v1.CommitState.Reason
-	(*CanaryRun)(nil),                   // 131: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 132: fleetwave.v1.Role
-	(*Limits)(nil),                      // 133: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 134: fleetwave.v1.Incident
-	(*Proposal)(nil),                    // 135: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 136: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 137: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 138: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 139: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 140: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 141: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 142: fleetwave.v1.ListProvidersResponse
+	(*GetStoresToAvoidRequest)(nil),     // 27: fleetwave.v1.GetStoresToAvoidRequest
+	(*GetStoresToAvoidResponse)(nil),    // 28: fleetwave.v1.GetStoresToAvoidResponse
+	(*GetBuildRequest)(nil),             // 29: fleetwave.v1.GetBuildRequest
+	(*StartRolloutRequest)(nil),         // 30: fleetwave.v1.StartRolloutRequest
+	(*GetRolloutRequest)(nil),           // 31: fleetwave.v1.GetRolloutRequest
+	(*ListRolloutsRequest)(nil),         // 32: fleetwave.v1.ListRolloutsRequest
+	(*ListRolloutsResponse)(nil),        // 33: fleetwave.v1.ListRolloutsResponse
+	(*FindTargetRequest)(nil),           // 34: fleetwave.v1.FindTargetRequest
+	(*FindTargetResponse)(nil),          // 35: fleetwave.v1.FindTargetResponse
+	(*OrderTarget)(nil),                 // 36: fleetwave.v1.OrderTarget
+	(*RollbackRequest)(nil),             // 37: fleetwave.v1.RollbackRequest
+	(*ApproveRequest)(nil),              // 38: fleetwave.v1.ApproveRequest
+	(*LiftBarRequest)(nil),              // 39: fleetwave.v1.LiftBarRequest
+	(*SteerRequest)(nil),                // 40: fleetwave.v1.SteerRequest
+	(*GetCommitRequest)(nil),            // 41: fleetwave.v1.GetCommitRequest
+	(*GetCommitResponse)(nil),           // 42: fleetwave.v1.GetCommitResponse
+	(*CommitInStage)(nil),               // 43: fleetwave.v1.CommitInStage
+	(*PublishRequest)(nil),              // 44: fleetwave.v1.PublishRequest
+	(*CommitOrder)(nil),                 // 45: fleetwave.v1.CommitOrder
+	(*RebuildRequest)(nil),              // 46: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 47: fleetwave.v1.ListCommitsRequest
+	(*CommitTimes)(nil),                 // 48: fleetwave.v1.CommitTimes
+	(*ListCommitsResponse)(nil),         // 49: fleetwave.v1.ListCommitsResponse
+	(*ListCanaryRunsRequest)(nil),       // 50: fleetwave.v1.ListCanaryRunsRequest
+	(*ListCanaryRunsResponse)(nil),      // 51: fleetwave.v1.ListCanaryRunsResponse
+	(*ListHostsRequest)(nil),            // 52: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 53: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 54: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 55: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 56: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 57: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 58: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 59: fleetwave.v1.CreateTokenResponse
+	(*FinishUpgradeRequest)(nil),        // 60: fleetwave.v1.FinishUpgradeRequest
+	(*SetLimitsRequest)(nil),            // 61: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 62: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 63: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 64: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 65: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 66: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 67: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 68: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 69: fleetwave.v1.KeysRequest
+	(*HandOverRequest)(nil),             // 70: fleetwave.v1.HandOverRequest
+	(*BackupRequest)(nil),               // 71: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 72: fleetwave.v1.BackupPart
+	(*SetRecoveryKeyRequest)(nil),       // 73: fleetwave.v1.SetRecoveryKeyRequest
+	(*KeepRequest)(nil),                 // 74: fleetwave.v1.KeepRequest
+	(*RestoreResponse)(nil),             // 75: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 76: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 77: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 78: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 79: fleetwave.v1.ServiceStatus
+	(*ServiceHealth)(nil),               // 80: fleetwave.v1.ServiceHealth
+	(*KeptPrograms)(nil),                // 81: fleetwave.v1.KeptPrograms
+	(*OldPrograms)(nil),                 // 82: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 83: fleetwave.v1.SomeHosts
+	(*StageStatus)(nil),                 // 84: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 85: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 86: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 87: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 88: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 89: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 90: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 91: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 92: fleetwave.v1.EnrolRequest
+	(*IntroduceRequest)(nil),            // 93: fleetwave.v1.IntroduceRequest
+	(*IntroduceResponse)(nil),           // 94: fleetwave.v1.IntroduceResponse
+	(*RenewRequest)(nil),                // 95: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 96: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 97: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 98: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 99: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 100: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 101: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 102: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 103: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 104: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 105: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 106: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 107: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 108: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 109: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 110: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 111: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 112: fleetwave.v1.DescribeResponse.StoresBehindEntry
+	nil,                                 // 113: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 114: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 115: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 116: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 117: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 118: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 119: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 120: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 121: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 122: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 123: fleetwave.v1.Stamp
+	(*Release)(nil),                     // 124: fleetwave.v1.Release
+	(*Selector)(nil),                    // 125: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 126: fleetwave.v1.Stage
+	(*Tree)(nil),                        // 127: fleetwave.v1.Tree
+	(*Signed)(nil),                      // 128: fleetwave.v1.Signed
+	(*Node)(nil),                        // 129: fleetwave.v1.Node
+	(*Policy)(nil),                      // 130: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 131: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 132: fleetwave.v1.Commit
+	(CommitState_Reason)(0),             // 133: fleetwave.v1.CommitState.Reason
+	(*CanaryRun)(nil),                   // 134: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 135: fleetwave.v1.Role
+	(*Limits)(nil),                      // 136: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 137: fleetwave.v1.Incident
+	(*Proposal)(nil),                    // 138: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 139: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 140: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 141: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 142: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 143: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 144: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 145: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	119, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	122, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	21,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	21,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	120, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	123, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	10,  // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	107, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	119, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	110, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	122, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	20,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	21,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	81,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	84,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	19,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	100, // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
-	121, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	122, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	121, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	121, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	121, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	123, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	103, // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
+	124, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	125, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	124, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	124, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	124, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	126, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	18,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	124, // 19: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
-	125, // 20: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	126, // 21: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	127, // 22: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	128, // 23: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	35,  // 24: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
-	38,  // 25: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
-	36,  // 26: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
+	127, // 19: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
+	128, // 20: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	129, // 21: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	130, // 22: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	131, // 23: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	37,  // 24: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
+	40,  // 25: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
+	38,  // 26: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
 	16,  // 27: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
-	37,  // 28: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	34,  // 29: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
+	39,  // 28: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	36,  // 29: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
 	0,   // 30: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	129, // 31: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	40,  // 32: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	129, // 33: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	41,  // 34: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	80,  // 35: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	80,  // 36: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	130, // 37: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
-	129, // 38: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	46,  // 39: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	131, // 40: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	122, // 41: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	52,  // 42: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	126, // 43: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	53,  // 44: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	132, // 31: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	42,  // 32: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	132, // 33: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	43,  // 34: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	83,  // 35: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	83,  // 36: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
+	133, // 37: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
+	132, // 38: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	48,  // 39: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	134, // 40: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	125, // 41: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	54,  // 42: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	129, // 43: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	55,  // 44: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 45: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	108, // 46: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	132, // 47: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	122, // 48: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	133, // 49: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	62,  // 50: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	120, // 51: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	126, // 52: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	109, // 53: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	110, // 54: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	111, // 55: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	112, // 56: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	113, // 57: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	114, // 58: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	111, // 46: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	135, // 47: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	125, // 48: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	136, // 49: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	64,  // 50: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	123, // 51: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	129, // 52: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	112, // 53: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	113, // 54: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	114, // 55: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	115, // 56: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	116, // 57: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	117, // 58: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
 	2,   // 59: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	126, // 60: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	125, // 61: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	76,  // 62: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	120, // 63: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	128, // 64: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	85,  // 65: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	86,  // 66: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	88,  // 67: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	129, // 60: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	128, // 61: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	79,  // 62: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	123, // 63: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	131, // 64: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	88,  // 65: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	89,  // 66: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	91,  // 67: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
 	21,  // 68: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	84,  // 69: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	83,  // 70: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	129, // 71: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	129, // 72: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	134, // 73: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	81,  // 74: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	77,  // 75: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	80,  // 76: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	80,  // 77: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	80,  // 78: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	80,  // 79: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	129, // 80: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	80,  // 81: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	80,  // 82: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	80,  // 83: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	79,  // 84: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	78,  // 85: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	80,  // 86: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	80,  // 87: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	80,  // 88: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	80,  // 89: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	80,  // 90: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	80,  // 91: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	82,  // 92: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	120, // 93: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	131, // 94: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	85,  // 95: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	88,  // 96: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	87,  // 97: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	85,  // 98: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	126, // 99: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	125, // 100: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	129, // 101: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	115, // 102: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	116, // 103: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	117, // 104: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	118, // 105: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	119, // 106: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	129, // 107: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	100, // 108: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	100, // 109: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	124, // 110: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	97,  // 111: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	119, // 112: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	100, // 113: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	135, // 114: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	135, // 115: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	98,  // 116: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	98,  // 117: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	87,  // 69: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	86,  // 70: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	132, // 71: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	132, // 72: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	137, // 73: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	84,  // 74: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	80,  // 75: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	83,  // 76: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	83,  // 77: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	83,  // 78: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	83,  // 79: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	132, // 80: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	83,  // 81: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	83,  // 82: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	83,  // 83: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	82,  // 84: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	81,  // 85: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	83,  // 86: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	83,  // 87: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	83,  // 88: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	83,  // 89: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	83,  // 90: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	83,  // 91: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	85,  // 92: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	123, // 93: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	134, // 94: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	88,  // 95: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	91,  // 96: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	90,  // 97: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	88,  // 98: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	129, // 99: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	128, // 100: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	132, // 101: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	118, // 102: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	119, // 103: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	120, // 104: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	121, // 105: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	122, // 106: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	132, // 107: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	103, // 108: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	103, // 109: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	127, // 110: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	100, // 111: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	122, // 112: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	103, // 113: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	138, // 114: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	138, // 115: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	101, // 116: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	101, // 117: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
 	4,   // 118: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
 	16,  // 119: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
 	17,  // 120: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
@@ -9993,124 +10167,128 @@ var file_control_proto_depIdxs = []int32{
 	11,  // 125: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
 	13,  // 126: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
 	24,  // 127: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	27,  // 128: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	28,  // 129: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	29,  // 130: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	30,  // 131: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	32,  // 132: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
-	35,  // 133: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	37,  // 134: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	38,  // 135: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	36,  // 136: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	39,  // 137: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	45,  // 138: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	48,  // 139: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	44,  // 140: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	43,  // 141: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	43,  // 142: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	43,  // 143: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
-	42,  // 144: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	50,  // 145: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	54,  // 146: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	56,  // 147: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	55,  // 148: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	136, // 149: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	137, // 150: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	59,  // 151: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	58,  // 152: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
-	60,  // 153: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	6,   // 154: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	66,  // 155: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	68,  // 156: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	67,  // 157: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	67,  // 158: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	70,  // 159: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
-	63,  // 160: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	65,  // 161: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	69,  // 162: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	71,  // 163: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	73,  // 164: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	74,  // 165: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	74,  // 166: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	89,  // 167: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	138, // 168: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	139, // 169: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	92,  // 170: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	95,  // 171: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	14,  // 172: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	94,  // 173: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	90,  // 174: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	96,  // 175: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	97,  // 176: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	104, // 177: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	106, // 178: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	101, // 179: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	103, // 180: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 181: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 182: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	18,  // 183: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	23,  // 184: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 185: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 186: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	9,   // 187: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	12,  // 188: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 189: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	25,  // 190: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	140, // 191: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	128, // 192: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	128, // 193: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	31,  // 194: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	33,  // 195: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	128, // 196: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 197: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	128, // 198: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	128, // 199: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	40,  // 200: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	47,  // 201: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	49,  // 202: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 203: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 204: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 205: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 206: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	3,   // 207: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	51,  // 208: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	126, // 209: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	57,  // 210: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 211: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 212: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	141, // 213: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 214: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	3,   // 215: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
-	61,  // 216: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	7,   // 217: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	3,   // 218: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	69,  // 219: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 220: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 221: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	3,   // 222: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
-	64,  // 223: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 224: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	72,  // 225: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	18,  // 226: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 227: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	75,  // 228: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	75,  // 229: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	93,  // 230: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	142, // 231: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	93,  // 232: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	93,  // 233: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	125, // 234: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	15,  // 235: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 236: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	91,  // 237: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	3,   // 238: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	99,  // 239: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	105, // 240: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 241: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	102, // 242: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 243: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	181, // [181:244] is the sub-list for method output_type
-	118, // [118:181] is the sub-list for method input_type
+	27,  // 128: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
+	29,  // 129: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	30,  // 130: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	31,  // 131: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	32,  // 132: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	34,  // 133: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
+	37,  // 134: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	39,  // 135: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	40,  // 136: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	38,  // 137: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	41,  // 138: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	47,  // 139: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	50,  // 140: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	46,  // 141: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	45,  // 142: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	45,  // 143: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	45,  // 144: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	44,  // 145: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	52,  // 146: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	56,  // 147: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	58,  // 148: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	57,  // 149: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	139, // 150: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	140, // 151: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	61,  // 152: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	60,  // 153: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
+	62,  // 154: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	6,   // 155: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	68,  // 156: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	70,  // 157: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
+	71,  // 158: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	69,  // 159: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	69,  // 160: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	73,  // 161: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
+	65,  // 162: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	67,  // 163: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	72,  // 164: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	74,  // 165: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	76,  // 166: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	77,  // 167: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	77,  // 168: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	92,  // 169: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	141, // 170: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	142, // 171: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	95,  // 172: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	98,  // 173: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	14,  // 174: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	97,  // 175: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	93,  // 176: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	99,  // 177: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	100, // 178: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	107, // 179: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	109, // 180: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	104, // 181: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	106, // 182: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 183: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 184: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	18,  // 185: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	23,  // 186: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 187: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 188: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	9,   // 189: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	12,  // 190: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 191: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	25,  // 192: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	28,  // 193: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
+	143, // 194: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	131, // 195: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	131, // 196: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	33,  // 197: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	35,  // 198: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	131, // 199: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 200: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	131, // 201: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	131, // 202: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	42,  // 203: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	49,  // 204: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	51,  // 205: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 206: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 207: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 208: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 209: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	3,   // 210: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	53,  // 211: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	129, // 212: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	59,  // 213: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 214: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 215: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	144, // 216: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 217: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	3,   // 218: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
+	63,  // 219: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	7,   // 220: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	3,   // 221: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	3,   // 222: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
+	72,  // 223: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 224: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 225: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	3,   // 226: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
+	66,  // 227: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 228: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	75,  // 229: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	18,  // 230: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 231: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	78,  // 232: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	78,  // 233: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	96,  // 234: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	145, // 235: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	96,  // 236: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	96,  // 237: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	128, // 238: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	15,  // 239: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 240: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	94,  // 241: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	3,   // 242: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	102, // 243: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	108, // 244: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 245: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	105, // 246: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 247: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	183, // [183:248] is the sub-list for method output_type
+	118, // [118:183] is the sub-list for method input_type
 	118, // [118:118] is the sub-list for extension type_name
 	118, // [118:118] is the sub-list for extension extendee
 	0,   // [0:118] is the sub-list for field type_name
@@ -10126,7 +10304,7 @@ func file_control_proto_init() {
 	file_fleet_proto_init()
 	file_control_proto_msgTypes[1].OneofWrappers = []any{}
 	file_control_proto_msgTypes[15].OneofWrappers = []any{}
-	file_control_proto_msgTypes[29].OneofWrappers = []any{
+	file_control_proto_msgTypes[31].OneofWrappers = []any{
 		(*FindTargetRequest_Rollback)(nil),
 		(*FindTargetRequest_Steer)(nil),
 		(*FindTargetRequest_Approve)(nil),
@@ -10139,7 +10317,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   116,
+			NumMessages:   119,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

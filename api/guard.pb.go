@@ -41,7 +41,11 @@ type GuardCall struct {
 	// With a probe, asks a controller not to stand for election for a few seconds, since the leader is making way for another.
 	Abstain bool `protobuf:"varint,8,opt,name=abstain,proto3" json:"abstain,omitempty"`
 	// With a mark, for a witness to keep in memory.
-	ClockNote     *ClockNote `protobuf:"bytes,590,opt,name=clock_note,json=clockNote,proto3" json:"clock_note,omitempty"`
+	ClockNote *ClockNote `protobuf:"bytes,590,opt,name=clock_note,json=clockNote,proto3" json:"clock_note,omitempty"`
+	// With a probe, says that the leader is making way for this controller. The others do not stand for election for a few seconds.
+	Successor string `protobuf:"bytes,860,opt,name=successor,proto3" json:"successor,omitempty"`
+	// With a probe, has a controller begin a write, so that its next Standing says how quick its disk is now.
+	TimeWrite     bool `protobuf:"varint,861,opt,name=time_write,json=timeWrite,proto3" json:"time_write,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +141,20 @@ func (x *GuardCall) GetClockNote() *ClockNote {
 		return x.ClockNote
 	}
 	return nil
+}
+
+func (x *GuardCall) GetSuccessor() string {
+	if x != nil {
+		return x.Successor
+	}
+	return ""
+}
+
+func (x *GuardCall) GetTimeWrite() bool {
+	if x != nil {
+		return x.TimeWrite
+	}
+	return false
 }
 
 type GuardReply struct {
@@ -269,6 +287,10 @@ type Standing struct {
 	CannotLead bool `protobuf:"varint,501,opt,name=cannot_lead,json=cannotLead,proto3" json:"cannot_lead,omitempty"`
 	// Its log ends with a restore that an operator has just ordered.
 	JustRestored bool `protobuf:"varint,590,opt,name=just_restored,json=justRestored,proto3" json:"just_restored,omitempty"`
+	// How long its last write to the log took, or the one under way if that has taken longer.
+	WriteMs int64 `protobuf:"varint,860,opt,name=write_ms,json=writeMs,proto3" json:"write_ms,omitempty"`
+	// How long it now takes to hear back from a majority of the voters.
+	RoundTripMs int64 `protobuf:"varint,861,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
 	// Its disk agrees with the record in its machine's memory, so it is not an old one.
 	Whole bool `protobuf:"varint,8500,opt,name=whole,proto3" json:"whole,omitempty"`
 	// An operator has overruled its wait, and no election has been won since.
@@ -410,6 +432,20 @@ func (x *Standing) GetJustRestored() bool {
 		return x.JustRestored
 	}
 	return false
+}
+
+func (x *Standing) GetWriteMs() int64 {
+	if x != nil {
+		return x.WriteMs
+	}
+	return 0
+}
+
+func (x *Standing) GetRoundTripMs() int64 {
+	if x != nil {
+		return x.RoundTripMs
+	}
+	return 0
 }
 
 func (x *Standing) GetWhole() bool {
@@ -767,7 +803,7 @@ var File_guard_proto protoreflect.FileDescriptor
 
 const file_guard_proto_rawDesc = "" +
 	"\n" +
-	"\vguard.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\xbf\x02\n" +
+	"\vguard.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\xfe\x02\n" +
 	"\tGuardCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x14\n" +
@@ -779,7 +815,10 @@ const file_guard_proto_rawDesc = "" +
 	"memberList\x12\x18\n" +
 	"\aabstain\x18\b \x01(\bR\aabstain\x127\n" +
 	"\n" +
-	"clock_note\x18\xce\x04 \x01(\v2\x17.fleetwave.v1.ClockNoteR\tclockNote\"\xd4\x02\n" +
+	"clock_note\x18\xce\x04 \x01(\v2\x17.fleetwave.v1.ClockNoteR\tclockNote\x12\x1d\n" +
+	"\tsuccessor\x18\xdc\x06 \x01(\tR\tsuccessor\x12\x1e\n" +
+	"\n" +
+	"time_write\x18\xdd\x06 \x01(\bR\ttimeWrite\"\xd4\x02\n" +
 	"\n" +
 	"GuardReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -790,7 +829,7 @@ const file_guard_proto_rawDesc = "" +
 	"\x13member_list_version\x18\x06 \x01(\x04R\x11memberListVersion\x125\n" +
 	"\vmember_list\x18\a \x01(\v2\x14.fleetwave.v1.SignedR\n" +
 	"memberList\x12:\n" +
-	"\x19saved_member_list_version\x18\xd8\x04 \x01(\x04R\x16savedMemberListVersion\"\xfb\x03\n" +
+	"\x19saved_member_list_version\x18\xd8\x04 \x01(\x04R\x16savedMemberListVersion\"\xbc\x04\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -810,7 +849,9 @@ const file_guard_proto_rawDesc = "" +
 	"\rstate_version\x18\xf4\x03 \x01(\rR\fstateVersion\x12 \n" +
 	"\vcannot_lead\x18\xf5\x03 \x01(\bR\n" +
 	"cannotLead\x12$\n" +
-	"\rjust_restored\x18\xce\x04 \x01(\bR\fjustRestored\x12\x15\n" +
+	"\rjust_restored\x18\xce\x04 \x01(\bR\fjustRestored\x12\x1a\n" +
+	"\bwrite_ms\x18\xdc\x06 \x01(\x03R\awriteMs\x12#\n" +
+	"\rround_trip_ms\x18\xdd\x06 \x01(\x03R\vroundTripMs\x12\x15\n" +
 	"\x05whole\x18\xb4B \x01(\bR\x05whole\x12&\n" +
 	"\x0ejust_overruled\x18\xb5B \x01(\bR\rjustOverruled\"U\n" +
 	"\vClockBounds\x12\x12\n" +

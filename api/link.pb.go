@@ -2440,6 +2440,8 @@ type Inventory struct {
 	Incomplete bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// How many builds it lacks that another store has, apart from new ones that are on their way.
 	Behind uint32 `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"`
+	// The builds that publishers are uploading to the store.
+	Receiving []string `protobuf:"bytes,860,rep,name=receiving,proto3" json:"receiving,omitempty"`
 	// Its disk has no room for several more of the largest build, so services should give up those that they can do without.
 	ShortOfRoom   bool `protobuf:"varint,8800,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2516,6 +2518,13 @@ func (x *Inventory) GetBehind() uint32 {
 		return x.Behind
 	}
 	return 0
+}
+
+func (x *Inventory) GetReceiving() []string {
+	if x != nil {
+		return x.Receiving
+	}
+	return nil
 }
 
 func (x *Inventory) GetShortOfRoom() bool {
@@ -2766,7 +2775,7 @@ const file_link_proto_rawDesc = "" +
 	"\x05stage\x18\x02 \x01(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\tcontender\x18\x03 \x01(\bR\tcontender\x12\x12\n" +
 	"\x04base\x18\x04 \x01(\bR\x04base\x12\x12\n" +
-	"\x04held\x18\x05 \x01(\bR\x04held\"\xeb\x01\n" +
+	"\x04held\x18\x05 \x01(\bR\x04held\"\x8a\x02\n" +
 	"\tInventory\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06builds\x121\n" +
 	"\tforgotten\x18\x02 \x03(\v2\x13.fleetwave.v1.BuildR\tforgotten\x12\x1c\n" +
@@ -2775,7 +2784,8 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x16\n" +
-	"\x06behind\x18\x06 \x01(\rR\x06behind\x12#\n" +
+	"\x06behind\x18\x06 \x01(\rR\x06behind\x12\x1d\n" +
+	"\treceiving\x18\xdc\x06 \x03(\tR\treceiving\x12#\n" +
 	"\rshort_of_room\x18\xe0D \x01(\bR\vshortOfRoomB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (

@@ -65,6 +65,9 @@ const (
 	ControlDeleteSecretProcedure = "/fleetwave.v1.Control/DeleteSecret"
 	// ControlRegisterBuildProcedure is the fully-qualified name of the Control's RegisterBuild RPC.
 	ControlRegisterBuildProcedure = "/fleetwave.v1.Control/RegisterBuild"
+	// ControlGetStoresToAvoidProcedure is the fully-qualified name of the Control's GetStoresToAvoid
+	// RPC.
+	ControlGetStoresToAvoidProcedure = "/fleetwave.v1.Control/GetStoresToAvoid"
 	// ControlGetBuildProcedure is the fully-qualified name of the Control's GetBuild RPC.
 	ControlGetBuildProcedure = "/fleetwave.v1.Control/GetBuild"
 	// ControlStartRolloutProcedure is the fully-qualified name of the Control's StartRollout RPC.
@@ -122,6 +125,8 @@ const (
 	// ControlChangeControllerProcedure is the fully-qualified name of the Control's ChangeController
 	// RPC.
 	ControlChangeControllerProcedure = "/fleetwave.v1.Control/ChangeController"
+	// ControlHandOverProcedure is the fully-qualified name of the Control's HandOver RPC.
+	ControlHandOverProcedure = "/fleetwave.v1.Control/HandOver"
 	// ControlBackupProcedure is the fully-qualified name of the Control's Backup RPC.
 	ControlBackupProcedure = "/fleetwave.v1.Control/Backup"
 	// ControlRotateKeysProcedure is the fully-qualified name of the Control's RotateKeys RPC.
@@ -191,6 +196,8 @@ type ControlClient interface {
 	DeleteSecret(context.Context, *api.DeleteSecretRequest) (*api.Done, error)
 	// Makes a build known, and returns the fleet's signature on its manifest. Stores take no build without it.
 	RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error)
+	// Publishers ask this while they upload a build or fetch a base, and leave a store that has become slow.
+	GetStoresToAvoid(context.Context, *api.GetStoresToAvoidRequest) (*api.GetStoresToAvoidResponse, error)
 	GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error)
 	// Some store must have the build, unless the caller has just registered it and is uploading it.
 	StartRollout(context.Context, *api.StartRolloutRequest) (*api.Rollout, error)
@@ -238,6 +245,8 @@ type ControlClient interface {
 	GetKeyUse(context.Context, *api.GetKeyUseRequest) (*api.GetKeyUseResponse, error)
 	// Puts a controller in the member list, gives it a vote, or takes both away.
 	ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error)
+	// Has the leader make way for another controller. It answers once the order is on record and its term is over, which is before the election.
+	HandOver(context.Context, *api.HandOverRequest) (*api.Done, error)
 	// Streams a backup of everything that was confirmed before the call. It holds none of the fleet's keys in the clear.
 	Backup(context.Context, *api.BackupRequest) (*connect.ServerStreamForClient[api.BackupPart], error)
 	// Puts a new root and a new secret in use. The former ones stay trusted.
@@ -329,6 +338,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			httpClient,
 			baseURL+ControlRegisterBuildProcedure,
 			connect.WithSchema(controlMethods.ByName("RegisterBuild")),
+			connect.WithClientOptions(opts...),
+		),
+		getStoresToAvoid: connect.NewClient[api.GetStoresToAvoidRequest, api.GetStoresToAvoidResponse](
+			httpClient,
+			baseURL+ControlGetStoresToAvoidProcedure,
+			connect.WithSchema(controlMethods.ByName("GetStoresToAvoid")),
 			connect.WithClientOptions(opts...),
 		),
 		getBuild: connect.NewClient[api.GetBuildRequest, api.Build](
@@ -499,6 +514,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("ChangeController")),
 			connect.WithClientOptions(opts...),
 		),
+		handOver: connect.NewClient[api.HandOverRequest, api.Done](
+			httpClient,
+			baseURL+ControlHandOverProcedure,
+			connect.WithSchema(controlMethods.ByName("HandOver")),
+			connect.WithClientOptions(opts...),
+		),
 		backup: connect.NewClient[api.BackupRequest, api.BackupPart](
 			httpClient,
 			baseURL+ControlBackupProcedure,
@@ -568,6 +589,7 @@ type controlClient struct {
 	listSecrets      *connect.Client[api.ListSecretsRequest, api.ListSecretsResponse]
 	deleteSecret     *connect.Client[api.DeleteSecretRequest, api.Done]
 	registerBuild    *connect.Client[api.RegisterBuildRequest, api.RegisterBuildResponse]
+	getStoresToAvoid *connect.Client[api.GetStoresToAvoidRequest, api.GetStoresToAvoidResponse]
 	getBuild         *connect.Client[api.GetBuildRequest, api.Build]
 	startRollout     *connect.Client[api.StartRolloutRequest, api.Rollout]
 	getRollout       *connect.Client[api.GetRolloutRequest, api.Rollout]
@@ -596,6 +618,7 @@ type controlClient struct {
 	listAudit        *connect.Client[api.ListAuditRequest, api.ListAuditResponse]
 	getKeyUse        *connect.Client[api.GetKeyUseRequest, api.GetKeyUseResponse]
 	changeController *connect.Client[api.ChangeControllerRequest, api.Done]
+	handOver         *connect.Client[api.HandOverRequest, api.Done]
 	backup           *connect.Client[api.BackupRequest, api.BackupPart]
 	rotateKeys       *connect.Client[api.KeysRequest, api.Done]
 	retireKeys       *connect.Client[api.KeysRequest, api.Done]
@@ -691,6 +714,15 @@ func (c *controlClient) DeleteSecret(ctx context.Context, req *api.DeleteSecretR
 // RegisterBuild calls fleetwave.v1.Control.RegisterBuild.
 func (c *controlClient) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
 	response, err := c.registerBuild.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetStoresToAvoid calls fleetwave.v1.Control.GetStoresToAvoid.
+func (c *controlClient) GetStoresToAvoid(ctx context.Context, req *api.GetStoresToAvoidRequest) (*api.GetStoresToAvoidResponse, error) {
+	response, err := c.getStoresToAvoid.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -949,6 +981,15 @@ func (c *controlClient) ChangeController(ctx context.Context, req *api.ChangeCon
 	return nil, err
 }
 
+// HandOver calls fleetwave.v1.Control.HandOver.
+func (c *controlClient) HandOver(ctx context.Context, req *api.HandOverRequest) (*api.Done, error) {
+	response, err := c.handOver.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Backup calls fleetwave.v1.Control.Backup.
 func (c *controlClient) Backup(ctx context.Context, req *api.BackupRequest) (*connect.ServerStreamForClient[api.BackupPart], error) {
 	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
@@ -1038,6 +1079,8 @@ type ControlHandler interface {
 	DeleteSecret(context.Context, *api.DeleteSecretRequest) (*api.Done, error)
 	// Makes a build known, and returns the fleet's signature on its manifest. Stores take no build without it.
 	RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error)
+	// Publishers ask this while they upload a build or fetch a base, and leave a store that has become slow.
+	GetStoresToAvoid(context.Context, *api.GetStoresToAvoidRequest) (*api.GetStoresToAvoidResponse, error)
 	GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error)
 	// Some store must have the build, unless the caller has just registered it and is uploading it.
 	StartRollout(context.Context, *api.StartRolloutRequest) (*api.Rollout, error)
@@ -1085,6 +1128,8 @@ type ControlHandler interface {
 	GetKeyUse(context.Context, *api.GetKeyUseRequest) (*api.GetKeyUseResponse, error)
 	// Puts a controller in the member list, gives it a vote, or takes both away.
 	ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error)
+	// Has the leader make way for another controller. It answers once the order is on record and its term is over, which is before the election.
+	HandOver(context.Context, *api.HandOverRequest) (*api.Done, error)
 	// Streams a backup of everything that was confirmed before the call. It holds none of the fleet's keys in the clear.
 	Backup(context.Context, *api.BackupRequest, *connect.ServerStream[api.BackupPart]) error
 	// Puts a new root and a new secret in use. The former ones stay trusted.
@@ -1172,6 +1217,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		ControlRegisterBuildProcedure,
 		svc.RegisterBuild,
 		connect.WithSchema(controlMethods.ByName("RegisterBuild")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlGetStoresToAvoidHandler := connect.NewUnaryHandlerSimple(
+		ControlGetStoresToAvoidProcedure,
+		svc.GetStoresToAvoid,
+		connect.WithSchema(controlMethods.ByName("GetStoresToAvoid")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlGetBuildHandler := connect.NewUnaryHandlerSimple(
@@ -1342,6 +1393,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("ChangeController")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlHandOverHandler := connect.NewUnaryHandlerSimple(
+		ControlHandOverProcedure,
+		svc.HandOver,
+		connect.WithSchema(controlMethods.ByName("HandOver")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlBackupHandler := connect.NewServerStreamHandlerSimple(
 		ControlBackupProcedure,
 		svc.Backup,
@@ -1418,6 +1475,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlDeleteSecretHandler.ServeHTTP(w, r)
 		case ControlRegisterBuildProcedure:
 			controlRegisterBuildHandler.ServeHTTP(w, r)
+		case ControlGetStoresToAvoidProcedure:
+			controlGetStoresToAvoidHandler.ServeHTTP(w, r)
 		case ControlGetBuildProcedure:
 			controlGetBuildHandler.ServeHTTP(w, r)
 		case ControlStartRolloutProcedure:
@@ -1474,6 +1533,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlGetKeyUseHandler.ServeHTTP(w, r)
 		case ControlChangeControllerProcedure:
 			controlChangeControllerHandler.ServeHTTP(w, r)
+		case ControlHandOverProcedure:
+			controlHandOverHandler.ServeHTTP(w, r)
 		case ControlBackupProcedure:
 			controlBackupHandler.ServeHTTP(w, r)
 		case ControlRotateKeysProcedure:
@@ -1539,6 +1600,10 @@ func (UnimplementedControlHandler) DeleteSecret(context.Context, *api.DeleteSecr
 
 func (UnimplementedControlHandler) RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.RegisterBuild is not implemented"))
+}
+
+func (UnimplementedControlHandler) GetStoresToAvoid(context.Context, *api.GetStoresToAvoidRequest) (*api.GetStoresToAvoidResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.GetStoresToAvoid is not implemented"))
 }
 
 func (UnimplementedControlHandler) GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error) {
@@ -1651,6 +1716,10 @@ func (UnimplementedControlHandler) GetKeyUse(context.Context, *api.GetKeyUseRequ
 
 func (UnimplementedControlHandler) ChangeController(context.Context, *api.ChangeControllerRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ChangeController is not implemented"))
+}
+
+func (UnimplementedControlHandler) HandOver(context.Context, *api.HandOverRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.HandOver is not implemented"))
 }
 
 func (UnimplementedControlHandler) Backup(context.Context, *api.BackupRequest, *connect.ServerStream[api.BackupPart]) error {
