@@ -2,7 +2,7 @@ export CGO_ENABLED ?= 0
 # With one set of flags for the package, the tests and the programs that tests build, everything is compiled only once.
 export GOFLAGS := $(shell go env GOFLAGS) -trimpath
 
-.PHONY: build deb release freeze freeze-api freeze-data breaking demo test test-slow premerge test-gitea test-all race check known-bugs planted faults lint generate docs clean
+.PHONY: build deb release freeze freeze-api freeze-data breaking demo test test-slow premerge test-gitea test-all race check known-bugs planted days faults lint generate docs clean
 
 # Without git's history there is no fleetwave-migrate, which only an upgrade from 0.2.0 or before needs.
 build:
@@ -98,6 +98,12 @@ check: build
 # Needs root. Runs the reproductions of the open bugs, which are expected to fail.
 known-bugs:
 	test/knownbugs/run
+
+# Simulates the days by which the time from merge to healthy is judged, and prints a table. Use seeds that nothing was tuned to.
+SEEDS ?= 1,2,3
+DAYS ?= scenarios/days/*.yaml $(addprefix scenarios/,slow-builds.yaml bad-day.yaml corvane-day.yaml corvane-bad-day.yaml)
+days: build
+	bin/fleetwave-lab table $(DAYS) --seeds $(SEEDS) --out out/days
 
 # Needs root. Each planted bug is built apart from bin/, and must be caught.
 planted: build

@@ -62,9 +62,9 @@ func (f *bedFlags) sandboxed(s *scenario.Scenario, run func(context.Context, tes
 
 func runCommand() *cobra.Command {
 	c := &cobra.Command{Use: "run FILE --out DIR", Short: "Play a scenario on real processes", Args: cobra.ExactArgs(1)}
-	flags := addBedFlags(c)
+	flags, load := addBedFlags(c), addSeedFlag(c)
 	c.RunE = func(_ *cobra.Command, args []string) error {
-		s, err := scenario.Load(args[0])
+		s, err := load(args[0])
 		if err != nil {
 			return err
 		}

@@ -14,15 +14,25 @@ import (
 // simGCPercent trades time for memory: 120,000 hosts keep over 10 GB alive.
 const simGCPercent = 120
 
+// addSeedFlag returns a function that reads a scenario, with the seed that the flag gives.
+func addSeedFlag(c *cobra.Command) (load func(path string) (*scenario.Scenario, error)) {
+	seed := c.Flags().Uint64("seed", 0, "use this seed in place of the file's")
+	return func(path string) (*scenario.Scenario, error) {
+		if c.Flags().Changed("seed") {
+			return scenario.LoadWithSeed(path, seed)
+		}
+		return scenario.Load(path)
+	}
+}
+
 func simCommand() *cobra.Command {
 	var out string
-	var seed uint64
 	var res sim.Resolution
 	c := &cobra.Command{
 		Use: "sim FILE --out DIR", Short: "Play a scenario on a model of links and disks", Args: cobra.ExactArgs(1),
 	}
 	c.Flags().StringVar(&out, "out", "", "the `DIR` for history.jsonl and result.json")
-	c.Flags().Uint64Var(&seed, "seed", 0, "use this seed in place of the file's")
+	load := addSeedFlag(c)
 	c.Flags().DurationVar(&res.Lag, "lag", 0,
 		"run the racks side by side, with messages between them up to this late (default: 0s, or 8ms in a large run)")
 	c.Flags().IntVar(&res.Pieces, "pieces", 0,
@@ -33,12 +43,9 @@ func simCommand() *cobra.Command {
 		"simulate at most `N` hosts of each rack, which can flatter (default: all, up to 160,000 in the fleet)")
 	c.MarkFlagRequired("out")
 	c.RunE = func(_ *cobra.Command, args []string) error {
-		s, err := scenario.Load(args[0])
+		s, err := load(args[0])
 		if err != nil {
 			return err
-		}
-		if c.Flags().Changed("seed") {
-			s.Seed = seed
 		}
 		if c.Flags().Changed("lag") && res.Lag == 0 {
 			res.Lag = sim.NoLag

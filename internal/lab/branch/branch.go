@@ -28,8 +28,11 @@ type Plan struct {
 	// commit first merged the plan, and numbers are those of the files in which its change has landed.
 	commit  *Commit
 	numbers []int
-	// amends lists the culprits with which its commit conflicts.
-	amends []*Plan
+	// need is the plan without which it does not build, or nil. Unless that need is hidden, it also changes that plan's lines.
+	need       *Plan
+	needHidden bool
+	// waitsFor lists the plans with a fault that its commit cannot do without, directly or through others.
+	waitsFor []*Plan
 }
 
 // Plans returns the commits of a step. Before is the payload that the first follows, and next makes each one after it.
@@ -38,10 +41,14 @@ func Plans(s *scenario.Scenario, step int, before program.Payload, next func(sce
 	conduct := func(b scenario.Behaviour) program.Conduct {
 		return program.Conduct{Behaviour: b, Hosts: s.Confined(spec.Service, b)}
 	}
-	usual := conduct(spec.Behaviour)
+	usual, service := conduct(spec.Behaviour), s.Service(spec.Service)
 	for position := 1; position <= spec.Count; position++ {
 		p := &Plan{FixedAfter: spec.FixedAfter}
-		p.Step, p.Position, p.Conduct, p.Takes = step, position, usual, s.Service(spec.Service).Build
+		p.Step, p.Position, p.Conduct = step, position, usual
+		p.Takes, p.SpreadPercent, p.AccidentsPercent = service.Build, service.BuildSpreadPercent, service.BuildAccidentsPercent
+		if need, has := spec.Needs[position]; has {
+			p.need, p.needHidden = plans[need.On-1], need.Hidden
+		}
 		if position == 1 {
 			p.Start = &before // A ship may have come since the last commit.
 		}
@@ -132,6 +139,9 @@ func (b *Branch) Compose(plan *Plan) program.Tree {
 	if plan != nil {
 		own := plan.Change
 		own.Number = number + 1
+		if b.hasNeedOf(plan) {
+			own.Needs = plan.need.Position
+		}
 		tree = append(tree, &own)
 	}
 
@@ -159,15 +169,28 @@ func (b *Branch) hasLandedAgain(id string) bool {
 	})
 }
 
-// conflictsOf lists the culprits whose lines a plan changes, if it is merged now.
-func (b *Branch) conflictsOf(plan *Plan) (culprits []*Plan) {
+// conflictsOf lists the plans whose lines a plan changes, if it is merged now.
+func (b *Branch) conflictsOf(plan *Plan) (others []*Plan) {
+	if plan == nil {
+		return nil
+	}
 	for _, p := range b.plans {
-		if plan != nil && p.Fault != nil && p.Step == plan.Step && plan.Position <= p.Position+p.Fault.Behaviour.Conflicts &&
-			p.isIn(b.ParentOf(plan).Tree) {
-			culprits = append(culprits, p)
+		followsClosely := p.Fault != nil && p.Step == plan.Step && plan.Position <= p.Position+p.Fault.Behaviour.Conflicts
+		if (followsClosely || p == plan.need && !plan.needHidden) && p.isIn(b.ParentOf(plan).Tree) {
+			others = append(others, p)
 		}
 	}
-	return culprits
+	return others
+}
+
+// hasNeedOf reports whether a plan needs a change that is on the branch. If that has been reverted, its author does without it.
+func (b *Branch) hasNeedOf(plan *Plan) bool {
+	return plan.need != nil && plan.need.isIn(b.ParentOf(plan).Tree)
+}
+
+// needsAFault reports whether the plan's commit cannot do without a bad one that had not been fixed when it was merged.
+func (p *Plan) needsAFault() bool {
+	return slices.ContainsFunc(p.waitsFor, func(culprit *Plan) bool { return culprit.commit.Bad && !culprit.isFixedBy(p) })
 }
 
 // isFixedBy reports whether the fix of the plan's fault is due in another plan's commit. No fault outlasts its step.
@@ -176,10 +199,10 @@ func (p *Plan) isFixedBy(later *Plan) bool {
 }
 
 // mayLandAgain reports whether a reverted change is due to come back in another plan's commit. A culprit waits for its
-// fix, and so do the commits that conflicted with it.
+// fix, and so do the commits that cannot do without it.
 func (p *Plan) mayLandAgain(later *Plan) bool {
-	return (p.Fault == nil || p.isFixedBy(later)) &&
-		!slices.ContainsFunc(p.amends, func(culprit *Plan) bool { return !culprit.isFixedBy(later) })
+	return (!p.ChangesConduct() || p.isFixedBy(later)) &&
+		!slices.ContainsFunc(p.waitsFor, func(culprit *Plan) bool { return !culprit.isFixedBy(later) })
 }
 
 func (p *Plan) withoutFault(number int) *program.Change {
@@ -198,8 +221,15 @@ func (p *Plan) withoutFault(number int) *program.Change {
 // Merged adds the commit in which the authors pushed what Compose returned for a plan.
 func (b *Branch) Merged(id string, began time.Duration, tree program.Tree, plan *Plan) *Commit {
 	head, parent := b.Head(), b.ParentOf(plan)
-	if plan != nil {
-		plan.amends = b.conflictsOf(plan)
+	amends, hasHiddenNeed := b.conflictsOf(plan), plan != nil && plan.needHidden && b.hasNeedOf(plan)
+	needs := slices.Clone(amends)
+	if hasHiddenNeed {
+		needs = append(needs, plan.need)
+	}
+	for _, needed := range needs {
+		if plan.waitsFor = append(plan.waitsFor, needed.waitsFor...); needed.ChangesConduct() {
+			plan.waitsFor = append(plan.waitsFor, needed)
+		}
 	}
 	var landed []string
 	for _, p := range b.plans {
@@ -221,8 +251,9 @@ func (b *Branch) Merged(id string, began time.Duration, tree program.Tree, plan 
 	if plan != nil {
 		plan.commit, plan.numbers, b.plans = c, []int{b.lastNumber}, append(b.plans, plan)
 		c.Step, c.Position, c.Bad = plan.Step, plan.Position, plan.Fault != nil && !plan.Fault.Behaviour.Sound()
-		for _, culprit := range plan.amends {
-			c.ConflictsWith = append(c.ConflictsWith, culprit.commit.Commit)
+		c.HidesNeedOfAFault = hasHiddenNeed && slices.ContainsFunc(plan.waitsFor, func(p *Plan) bool { return p.commit.Bad })
+		for _, other := range amends {
+			c.ConflictsWith = append(c.ConflictsWith, other.commit.Commit)
 		}
 	}
 	return c

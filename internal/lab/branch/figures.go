@@ -45,7 +45,7 @@ func (b *Branch) arrivals(step int, successes []Success) (all []arrival) {
 	}
 	for _, p := range b.plans[first:] {
 		if p.Step == step {
-			all = append(all, arrival{Plan: p, canShip: b.Holds && p.Fault == nil && len(p.amends) == 0})
+			all = append(all, arrival{Plan: p, canShip: b.Holds && !p.ChangesConduct() && len(p.waitsFor) == 0})
 		}
 	}
 	forChangesOf := func(c *Commit, do func(*arrival)) {
@@ -101,39 +101,50 @@ func (b *Branch) Positions(step int, meets func(id string) bool) []int {
 
 // Figures measures a step's commits. The successes are in order of time.
 func (b *Branch) Figures(step int, successes []Success, shown func(id string) *api.Commit) *result.Commits {
-	var removed []string
-	for _, c := range b.Commits {
-		if c.ByFleetwave {
-			removed = append(removed, c.Removes...)
+	revertedAt := map[string]time.Duration{}
+	for _, c := range slices.Backward(b.Commits) {
+		for _, id := range c.Removes {
+			if c.ByFleetwave {
+				revertedAt[id] = c.Began
+			}
 		}
+	}
+	wasReverted := func(id string) bool {
+		_, was := revertedAt[id]
+		return was
 	}
 	out := &result.Commits{
 		Culprits: b.Positions(step, func(id string) bool { return shown(id).GetCulpritBecause() != "" }), Barred: []int{},
 		Held:     b.Positions(step, func(id string) bool { return shown(id).GetTrial().GetLosses() > 0 }),
-		Reverted: b.Positions(step, func(id string) bool { return slices.Contains(removed, id) }),
+		Bad:      b.Positions(step, func(id string) bool { return b.Commit(id).Bad }),
+		Reverted: b.Positions(step, wasReverted), EachRevert: map[int]result.Number{},
 	}
-	var times []time.Duration
-	for _, a := range b.arrivals(step, successes) {
+	all := b.arrivals(step, successes)
+	for i, a := range all {
+		c, took := a.commit, a.at-a.commit.Began
+		isOvertaken := slices.ContainsFunc(all[i+1:], func(later arrival) bool { return later.at != 0 && (a.at == 0 || later.at < a.at) })
+		switch {
+		case c.Bad && wasReverted(c.Commit):
+			out.EachRevert[a.Position] = result.Seconds(revertedAt[c.Commit] - c.Began)
+		case c.Bad:
+		case a.needsAFault():
+			out.NeedBad = append(out.NeedBad, a.Position)
+		case isOvertaken:
+			out.Overtaken = append(out.Overtaken, a.Position)
+		}
 		if a.at == 0 {
 			out.Each = append(out.Each, nil)
-			if !a.canShip && a.Fault == nil {
+			if !a.canShip && !a.ChangesConduct() {
 				out.NeverSound = append(out.NeverSound, a.Position)
 			}
 			continue
 		}
-		took := a.at - a.commit.Began
 		out.Each = append(out.Each, result.Seconds(took))
-		if !a.commit.Bad {
-			times = append(times, took)
-		}
-		if !a.commit.Bad && took > result.CommitLimit {
+		if !c.Bad && took > result.CommitLimit {
 			out.Late = append(out.Late, a.Position)
 		}
 	}
-	// Percentiles that left out the commits that never shipped would look better than the truth.
-	if len(b.Unshipped(step, successes)) == 0 {
-		out.MergeToHealthy = result.SpreadOf(times)
-	}
+	out.SetSpreads()
 	return out
 }
 

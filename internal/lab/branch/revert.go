@@ -60,7 +60,7 @@ func (b *Branch) ToRevert(culprit string) []string {
 	ids := []string{culprit}
 	for _, later := range b.Commits[c.index+1:] {
 		conflicts := slices.ContainsFunc(later.ConflictsWith, func(id string) bool {
-			return slices.Contains(ids, id)
+			return slices.ContainsFunc(ids, func(gone string) bool { return gone == id || slices.Contains(b.Commit(gone).Restores, id) })
 		})
 		if conflicts && isPresent(later) {
 			ids = append(ids, later.Commit)

@@ -174,13 +174,16 @@ func (r *record) accidentsOnBuilders(m merge, by moment) (harms []excuse) {
 			harms, flaps = append(harms, excuse{buildsOutage, "the builders", m.Program, f.began, f.gone}), flaps || f.Spec.Flap > 0
 		}
 	}
-	failed := slices.ContainsFunc(r.commits, func(c shownCommit) bool {
-		return c.Id == m.Commit && (c.BuildFailure != "" || len(c.FailedOn) > 0)
-	})
-	if !failed || !flaps && len(harms) < 2 {
+	if !r.failedToBuild(m) || !flaps && len(harms) < 2 {
 		return nil
 	}
 	return harms
+}
+
+func (r *record) failedToBuild(m merge) bool {
+	return slices.ContainsFunc(r.commits, func(c shownCommit) bool {
+		return c.Id == m.Commit && (c.BuildFailure != "" || len(c.FailedOn) > 0)
+	})
 }
 
 // excuseConviction returns why a commit that brought in no fault may have been convicted by some moment, or nil. It may sit on a
@@ -246,7 +249,7 @@ func (r *record) onlyBadCommitsAreNamed() {
 		reported[c.Id] = true
 		m := r.merges[i]
 		what := fmt.Sprint(m, " was wrongly named")
-		if !m.Bad && !r.pardon(what, r.excuseConviction(m, c.at)) && !r.pardon(what, r.excuseLikelyCulprit(m, c.at)) {
+		if !m.Bad && !m.HidesNeedOfAFault && !r.pardon(what, r.excuseConviction(m, c.at)) && !r.pardon(what, r.excuseLikelyCulprit(m, c.at)) {
 			r.violation("P10", "%v brought in no fault, and was named as a culprit at %v: %s", m, c.at, c.CulpritBecause)
 		}
 	}
@@ -293,7 +296,7 @@ func (r *record) checkRevert(m merge, by moment) {
 		r.violation("P9", "%v was reverted by %v, less than %v after its merge", m, by, wait)
 	}
 	if !m.Bad {
-		if !r.pardon(fmt.Sprint(m, " was wrongly reverted"), r.excuseConviction(m, by)) {
+		if !m.HidesNeedOfAFault && !r.pardon(fmt.Sprint(m, " was wrongly reverted"), r.excuseConviction(m, by)) {
 			r.violation("P9", "%v was reverted by %v, but is not bad and conflicts with no culprit", m, by)
 		}
 		return

@@ -26,6 +26,7 @@ const (
 	fellSilent     = "host_silent_after_its_start"
 
 	buildsOutage    = "outage_of_builds"
+	buildAccidents  = "builds_fail_by_accident"
 	hostStopped     = "host_stopped"
 	badBuild        = "bad_build_failed"
 	noGoodBuild     = "no_good_build"

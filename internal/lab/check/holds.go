@@ -53,7 +53,7 @@ func (r *record) checkHold(o *rollout, m merge, lacked func(id string) bool) {
 		r.violation("P9", "rollout %s leaves out %v, although its service lets no commit be held", o.Id, m)
 	case !lost && !r.unheardBefore(o):
 		r.violation("P9", "rollout %s leaves out %v, which had lost no round and needs no commit that it lacks", o.Id, m)
-	case !m.Bad && !r.pardon(fmt.Sprint(m, " was wrongly held"), r.excuseHold(m, o.seen)):
+	case !m.Bad && !m.HidesNeedOfAFault && !r.pardon(fmt.Sprint(m, " was wrongly held"), r.excuseHold(m, o.seen)):
 		r.violation("P9", "%v brought in no fault and came to no harm, and rollout %s leaves it out", m, o.Id)
 	}
 }
@@ -85,7 +85,9 @@ func (r *record) excuseHold(m merge, by moment) (harms []excuse) {
 			harms = append(harms, found[0])
 		}
 	}
-	if len(harms) < 2 {
+	if len(harms) < 2 && r.Scenario.Service(m.Service).BuildAccidentsPercent > 0 && r.failedToBuild(m) {
+		return []excuse{{buildAccidents, "the builders", m.Program, m.at, by}}
+	} else if len(harms) < 2 {
 		return r.accidentsOnBuilders(m, by)
 	}
 	return harms
@@ -188,5 +190,5 @@ func (r *record) controlsOf(m merge, s start, by moment) []start {
 func (r *record) shipsAroundItsFault(m merge) bool {
 	service, made := r.Scenario.Service(m.Service), r.programs[m.Program]
 	isFound := made != nil && (made.Behaviour.Kind == scenario.BuildFails || service.Canary.Groups > 0 && r.showsOnCanaries(made, service))
-	return service.Holds() && isFound && m.Position > 0 && !m.Bad && len(m.ConflictsWith) == 0
+	return service.Holds() && isFound && m.Position > 0 && !m.Bad && !m.HidesNeedOfAFault && len(m.ConflictsWith) == 0
 }

@@ -92,7 +92,9 @@ type Merge struct {
 	// Sound is true if its tree builds and runs, and Bad if it brings in a fault of its own.
 	Sound bool `json:"sound"`
 	Bad   bool `json:"bad,omitempty"`
-	// ConflictsWith lists the culprits whose lines it changes.
+	// HidesNeedOfAFault is true if it does not build without a bad commit, although git cannot tell. It then fails as a bad one does.
+	HidesNeedOfAFault bool `json:"hides_need_of_a_fault,omitempty"`
+	// ConflictsWith lists the commits whose lines it changes.
 	ConflictsWith []string `json:"conflicts_with,omitempty"`
 	// ByFleetwave is true if no author made it. Removes lists the commits whose changes it takes out of the tree. An
 	// author's commit with Removes and no Drops is a revert by hand.

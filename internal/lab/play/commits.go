@@ -10,6 +10,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/branch"
+	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
@@ -181,6 +182,7 @@ func (c *commits) measure(record *result.Record, out *result.Step) {
 	out.Floor = result.Of(float64(c.Scenario.CommitsFloor(c.spec.Commits)))
 	if err := c.service.ReadBranch(func(b *branch.Branch) {
 		out.Commits = b.Figures(c.number, successes, func(id string) *api.Commit { return c.known[id] })
+		out.SetBuilds(program.CountBuilds(c.Scratch("cache"), c.number))
 		out.Barred = b.Positions(c.number, c.bars.wasBarred)
 	}); err != nil {
 		c.Violation("%v", err)

@@ -6,14 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"time"
 
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
-	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 // SourceFolder holds all the files of a service's repository.
@@ -36,9 +31,20 @@ type Change struct {
 	Fixes []int    `json:"fixes,omitempty"`
 	// Amendments counts the later commits that have changed this file, so as to conflict with its own.
 	Amendments int `json:"amendments,omitempty"`
-	// Takes is how long the build lasts at least.
-	Takes scenario.Seconds `json:"takes_s"`
+	// Needs, if set, is the position of a change of the same step without which this one does not build.
+	Needs int `json:"needs,omitempty"`
+	// Takes is how long the build lasts at least, give or take SpreadPercent. AccidentsPercent is the chance that it fails anyway.
+	Takes            scenario.Seconds `json:"takes_s"`
+	SpreadPercent    float64          `json:"spread_percent,omitempty"`
+	AccidentsPercent float64          `json:"accidents_percent,omitempty"`
 }
+
+func (c *Change) isFlaky() bool {
+	return c.Fault != nil && c.Fault.Behaviour.Kind == scenario.BuildFlaky
+}
+
+// ChangesConduct reports whether the change has a fault that shows in the program, or that stops every build of it.
+func (c *Change) ChangesConduct() bool { return c.Fault != nil && !c.isFlaky() }
 
 // Conduct is a behaviour, with the hosts that its HostsPercent picked.
 type Conduct struct {
@@ -77,6 +83,10 @@ func (t Tree) Find(number int) int {
 	return -1
 }
 
+func (t Tree) has(step, position int) bool {
+	return slices.ContainsFunc(t, func(c *Change) bool { return c.Step == step && c.Position == position })
+}
+
 // Faults lists the changes whose faults have not been fixed.
 func (t Tree) Faults() (faults Tree) {
 	for _, c := range t {
@@ -102,61 +112,13 @@ func (t Tree) Recipe() Recipe {
 	}
 	shown := t[len(t)-1].Conduct
 	for _, c := range t.Faults() {
-		if shown.Behaviour.Kind != scenario.BuildFails {
+		partner := c.Position - c.Fault.Behaviour.Clashes
+		if c.ChangesConduct() && shown.Behaviour.Kind != scenario.BuildFails && (partner < 1 || t.has(c.Step, partner)) {
 			shown = *c.Fault
 		}
 	}
+	if slices.ContainsFunc(t, func(c *Change) bool { return c.Needs > 0 && !t.has(c.Step, c.Needs) }) {
+		shown = Conduct{Behaviour: scenario.Behaviour{Kind: scenario.BuildFails}}
+	}
 	return Recipe{Payload: payload, Behaviour: shown.Behaviour, Hosts: shown.Hosts}
-}
-
-// Build is a service's build command: it makes the program of a checkout in dir. It fails if there is an outage of builds as it
-// begins or as it ends.
-func Build(checkout, dir, cache string) error {
-	began, wasDown := time.Now(), isDown(scenario.OfBuilds)
-	tree, err := ReadTree(os.DirFS(checkout))
-	if err != nil {
-		return err
-	}
-	recipe := tree.Recipe()
-	switch recipe.Behaviour.Kind {
-	case scenario.BuildFails:
-		err = errors.New("this commit does not compile, as the scenario says")
-	case scenario.BuildFlaky:
-		err = failOnce(cache, recipe.ID())
-	}
-	if err == nil {
-		_, err = recipe.Make(dir, cache)
-	}
-	time.Sleep(tree[len(tree)-1].Takes.Duration() - time.Since(began))
-	if wasDown || isDown(scenario.OfBuilds) {
-		return errors.New("the package mirror cannot be reached")
-	}
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(builtNote(cache, recipe.ID()), fmt.Append(nil, int64(clock.Boot())), 0o644)
-}
-
-func builtNote(cache, id string) string { return filepath.Join(cache, "built-"+id) }
-
-// BuiltAt returns when a program's build command last ended, on the boot clock, or zero if it has not.
-func BuiltAt(cache, id string) time.Duration {
-	text, _ := os.ReadFile(builtNote(cache, id))
-	at, _ := strconv.ParseInt(string(text), 10, 64)
-	return time.Duration(at)
-}
-
-// failOnce returns an error to the first of the builders that share a cache to call it for a program.
-func failOnce(cache, id string) error {
-	if err := os.MkdirAll(cache, 0o755); err != nil {
-		return err
-	}
-	err := os.Mkdir(filepath.Join(cache, "failed-"+id), 0o755)
-	switch {
-	case err == nil:
-		return errors.New("this commit fails to build the first time, as the scenario says")
-	case errors.Is(err, os.ErrExist):
-		return nil
-	}
-	return err
 }

@@ -139,6 +139,16 @@ type Commits struct {
 	Rollouts   int   `json:"rollouts"`
 	RolledBack int   `json:"rolled_back"`
 	Culprits   []int `json:"culprits"`
+	// Bad has the positions of the commits that really have a fault, and NeedBad of those that cannot do without one of them.
+	Bad     []int `json:"bad"`
+	NeedBad []int `json:"need_bad,omitempty"`
+	// NeverShipped has those of the other commits that no success contains. Overtaken has those that shipped after a later one.
+	NeverShipped []int `json:"never_shipped"`
+	Overtaken    []int `json:"overtaken,omitempty"`
+	// Builds counts the runs of the build command that began, and BuildsCutShort those of them that were stopped.
+	Builds          int    `json:"builds"`
+	BuildsCutShort  int    `json:"builds_cut_short"`
+	BuildsPerCommit Number `json:"builds_per_commit"`
 	// Held has the positions of the commits that were ever held for a failure of their own.
 	Held []int `json:"held"`
 	// Reverted has the positions of the culprits that Fleetwave reverted, and of the commits that went with them.
@@ -161,8 +171,13 @@ type Commits struct {
 	HostWrittenCopies  Number `json:"host_written_copies"`
 	StoreWrittenCopies Number `json:"store_written_copies"`
 	// MostExposed is the most hosts that any one rolled-back build started on.
-	MostExposed    int    `json:"hosts_exposed_max"`
-	MergeToHealthy Spread `json:"merge_to_healthy_s"`
+	MostExposed int `json:"hosts_exposed_max"`
+	// MergeToHealthy is over the commits that are neither in Bad nor in NeedBad. One that never shipped is infinitely slow.
+	MergeToHealthy   Spread `json:"merge_to_healthy_s"`
+	NeedBadToHealthy Spread `json:"need_bad_to_healthy_s,omitzero"`
+	// EachRevert has, by position, the time from the merge of a bad commit until Fleetwave reverted it. MergeToRevert sums it up.
+	EachRevert    map[int]Number `json:"each_revert_s,omitempty"`
+	MergeToRevert Spread         `json:"merge_to_revert_s"`
 	// Each holds, for every commit in order, the time until a success contained it, whether or not the commit was sound.
 	Each []Number `json:"each_commit_s"`
 }
@@ -201,13 +216,18 @@ type Spread struct {
 	Max Number `json:"max"`
 }
 
-// SpreadOf sums up some times.
+// SpreadOf sums up some times. A percentile that falls on Forever is nil.
 func SpreadOf(times []time.Duration) Spread {
 	if len(times) == 0 {
 		return Spread{}
 	}
 	sorted := slices.Sorted(slices.Values(times))
-	rank := func(percent int) Number { return Of(sorted[(len(sorted)*percent+99)/100-1].Seconds()) }
+	rank := func(percent int) Number {
+		if took := sorted[(len(sorted)*percent+99)/100-1]; took != Forever {
+			return Of(took.Seconds())
+		}
+		return nil
+	}
 	return Spread{rank(50), rank(99), rank(100)}
 }
 

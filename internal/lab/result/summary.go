@@ -31,8 +31,13 @@ func (r *Result) Summary() string {
 				c.Reverted, c.Barred, show(c.SwitchesPerHost), c.HostsOnBadBuilds, show(c.BuiltToReady), show(c.BuilderCopies))
 			line("    whole_uploads=%s host_written_copies=%s store_written_copies=%s",
 				show(c.WholeUploads), show(c.HostWrittenCopies), show(c.StoreWrittenCopies))
-			if len(c.NeverSound) > 0 {
-				line("    not counted, since the fault under them was never fixed: %v", c.NeverSound)
+			line("    builds=%d builds_cut_short=%d builds_per_commit=%s merge_to_revert_s p50=%s max=%s overtaken=%v",
+				c.Builds, c.BuildsCutShort, show(c.BuildsPerCommit), show(c.MergeToRevert.P50), show(c.MergeToRevert.Max), c.Overtaken)
+			if len(c.NeverShipped) > 0 {
+				line("    never shipped, and so infinitely slow: %v", c.NeverShipped)
+			}
+			if len(c.NeedBad) > 0 {
+				line("    counted apart, since they need a bad commit: %v max=%s", c.NeedBad, show(c.NeedBadToHealthy.Max))
 			}
 		}
 		if e := s.Ending; e != nil && (e.HostsExposed > 0 || len(e.MissingHosts) > 0) {

@@ -40,8 +40,11 @@ func (s *Scenario) Complete() error {
 		c.service(&s.Services[i])
 	}
 	for i, step := range s.Steps {
-		c.where = fmt.Sprintf("step %d: ", i+1)
+		c.where = stepName(i)
 		c.step(step)
+	}
+	if len(c.problems) == 0 {
+		c.drawSteps()
 	}
 	for i := range s.Faults {
 		c.where = fmt.Sprintf("fault %d: ", i+1)
@@ -52,6 +55,8 @@ func (s *Scenario) Complete() error {
 	c.people("writers: ", &s.Writers)
 	return errors.Join(c.problems...)
 }
+
+func stepName(index int) string { return fmt.Sprintf("step %d: ", index+1) }
 
 type completion struct {
 	*Scenario
@@ -179,6 +184,8 @@ func (c *completion) service(s *Service) {
 	orDefault(&s.RollbackDeadline, 10*60)
 	orDefault(&s.Front, "http")
 	c.time("build_s", &s.Build)
+	c.within("build_spread_percent", s.BuildSpreadPercent, 100)
+	c.within("build_accidents_percent", s.BuildAccidentsPercent, 100)
 	c.time("start_s", &s.Start)
 	c.time("bake_s", &s.Bake)
 	c.time("deadline_s", &s.Deadline)
@@ -209,7 +216,8 @@ func (c *completion) step(s Step) {
 	}
 	kind, service, at := s.Head()
 	c.time("at_s", at)
-	c.need(kind == "wait" || c.Service(service) != nil, "there is no service %q", service)
+	isShared := s.Commits != nil && s.Commits.Services != nil
+	c.need(kind == "wait" || isShared || c.Service(service) != nil, "there is no service %q", service)
 	if content, svc := s.content(), c.Service(service); content != nil && svc != nil {
 		c.within("content.files", float64(content.Files), float64(max(svc.Files, 1)))
 	}
@@ -220,7 +228,7 @@ func (c *completion) step(s Step) {
 			s.Ship.Behaviour = c.behaviourBefore(s)
 		}
 		c.behaviour(&s.Ship.Behaviour)
-		c.need(s.Ship.Behaviour.Conflicts == 0, "conflicts is for bad commits only")
+		c.notABadCommit(s.Ship.Behaviour)
 		kind := s.Ship.Behaviour.Kind
 		c.need(kind != BuildFails && kind != BuildFlaky, "%s is for commits only", kind)
 		c.within("read_s", float64(s.Ship.Shipper.Read), maxNumber)
@@ -270,14 +278,27 @@ func (c *completion) commits(s *Commits) {
 	}
 	c.content(&s.Content)
 	c.behaviour(&s.Behaviour)
-	c.need(s.Behaviour.Conflicts == 0, "conflicts is for bad commits only")
+	c.notABadCommit(s.Behaviour)
 	for _, position := range slices.Sorted(maps.Keys(s.Bad)) {
 		c.need(position >= 1 && position <= s.Count, "bad names position %d, but there are %d commits", position, s.Count)
 		bad := s.Bad[position]
-		c.behaviour(&bad)
-		c.within("conflicts", float64(bad.Conflicts), maxCommits)
+		c.badCommit(&bad)
 		s.Bad[position] = bad
 	}
+	c.stream(s)
+}
+
+func (c *completion) badCommit(b *Behaviour) {
+	c.behaviour(b)
+	c.within("conflicts", float64(b.Conflicts), maxCommits)
+	c.within("clashes", float64(b.Clashes), maxCommits)
+	c.need(b.Clashes == 0 || !b.Sound(), "clashes goes with a kind that is not sound")
+	c.need(!b.EveryTree || b.Kind == BuildFlaky, "every_tree goes with the kind %s, and with no other", BuildFlaky)
+}
+
+func (c *completion) notABadCommit(b Behaviour) {
+	c.need(b.Conflicts == 0, "conflicts is for bad commits only")
+	c.need(b.Clashes == 0 && !b.EveryTree, "clashes and every_tree are for bad commits only")
 }
 
 func (c *completion) content(v *Content) {

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
-	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/sim/swarmsim"
 	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
@@ -31,7 +29,9 @@ type builder struct {
 	// disk takes the writes of the bases, one after another.
 	disk  swarmsim.Processors
 	bases map[string]*bases
-	// life is that of the process to which the bases belong.
+	// attempts are in the order in which they asked for a slot. The first ones have one.
+	attempts []*attempt
+	// life is that of the process to which the bases and the attempts belong.
 	life int
 }
 
@@ -69,63 +69,15 @@ func (b *builder) PushRevert(by *world.Process, service, culprit, tip string, th
 	b.w.inDirector(by, push, func() { by.After(gitTime, then) })
 }
 
-func (b *builder) Build(job *world.Job) {
-	svc, done := b.w.service(job.Service), &api.FinishCommitRequest{}
-	b.followBases(job)
-	c, parent := svc.commits[job.Tip], svc.commits[job.Control]
-	finish := func() { b.Order(job.Finish(done), func(state.Result) { job.End() }) }
-	output, outage := c.build, job.Lacks(scenario.OfBuilds)
-	var control *build
-	if parent != nil {
-		control = parent.build
+// forgetLastLife drops what an earlier process on this machine had.
+func (b *builder) forgetLastLife() {
+	if b.bases == nil || b.life != b.Life() {
+		b.bases, b.attempts, b.life = map[string]*bases{}, nil, b.Life()
 	}
-	run := func() {
-		if job.Control != "" && (outage || control != nil && control.behaviour.Kind == scenario.BuildFails) {
-			done.ControlFailure = "exit status 1"
-		}
-		switch {
-		case job.Over:
-		case output == nil || parent != nil && control == nil:
-			done = &api.FinishCommitRequest{Conflicts: true, ConflictsWith: done.ConflictsWith}
-			finish()
-		case outage, output.behaviour.Kind == scenario.BuildFails, output.behaviour.Kind == scenario.BuildFlaky && !c.flaked.Swap(true):
-			done.Failure = "exit status 1"
-			finish()
-		case job.PublishControl && done.ControlFailure == "":
-			done.Build, done.ControlBuild = output.ID, control.ID
-			b.publish(job, control, func() { b.publish(job, output, finish) })
-		default:
-			done.Build = output.ID
-			b.publish(job, output, finish)
-		}
-	}
-	if len(job.Without)+len(job.ControlWithout) == 0 {
-		b.After(gitTime+svc.Build.Duration(), run)
-		return
-	}
-	b.w.inDirector(b.Process, func() {
-		if parent != nil && len(job.ControlWithout) > 0 {
-			control, _ = svc.buildWithout(parent, job.ControlWithout)
-		}
-		if len(job.Without) > 0 {
-			if output, done.BuiltFrom = svc.buildWithout(c, job.Without); output == nil {
-				_, done.ConflictsWith = svc.branch.Undo(c.Commit, job.Without)
-			}
-		}
-	}, func() {
-		if output == nil || parent != nil && control == nil {
-			run() // Git finds a conflict before anything is built.
-		} else {
-			b.After(svc.Build.Duration(), run)
-		}
-	})
 }
 
 // followBases fetches the service's base and the next one for as long as a job lasts.
 func (b *builder) followBases(job *world.Job) {
-	if b.bases == nil || b.life != b.Life() {
-		b.bases, b.life = map[string]*bases{}, b.Life()
-	}
 	if b.bases[job.Service] == nil {
 		b.bases[job.Service] = &bases{builder: b}
 	}

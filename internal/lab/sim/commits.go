@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -26,8 +25,6 @@ type commit struct {
 	build *build
 	// reverts has the commits that its message says it reverts.
 	reverts []string
-	// flaked says that the first build of a flaky commit has failed.
-	flaked atomic.Bool
 	// named says that it has been shown as a culprit. It belongs to the leader's clock.
 	named bool
 }
@@ -36,6 +33,7 @@ type commit struct {
 func (svc *service) startBranch() {
 	root := &branch.Plan{}
 	root.Position, root.Start, root.Conduct.Behaviour = 1, new(svc.latest), svc.first.behaviour
+	root.Takes, svc.flaked, svc.fates = svc.Build, map[string]bool{}, svc.w.Rand("builds", svc.Name)
 	svc.branch.Service, svc.branch.Holds = svc.Name, svc.Holds()
 	svc.branch.Merged("root", 0, svc.branch.Compose(root), root)
 }
@@ -80,21 +78,26 @@ func (svc *service) revert(culprit string) {
 	svc.merge(nil, svc.w.Now())
 }
 
-// buildWithout returns the build of a commit with some others reverted, and the commit that a builder pushes for that. Both are
-// empty if those conflict with it.
-func (svc *service) buildWithout(c *commit, without []string) (b *build, pushed string) {
+// sideOf returns the tree of a commit with some others reverted, and the commit that a builder pushes for that if there are any.
+// Both are empty if those conflict with it.
+func (svc *service) sideOf(id string, without []string) (s *side, pushed string) {
+	c := svc.commits[id]
+	if len(without) == 0 {
+		return &side{tree: c.Tree, recipe: c.Recipe, step: c.Step, output: c.build}, ""
+	}
 	tree, clean := svc.branch.Without(c.Commit, without)
 	if !clean {
 		return nil, ""
 	}
-	b = svc.buildOfTree(tree.Recipe(), c.Step)
-	if pushed = b.ID[:2*sha1.Size]; svc.branch.Commit(pushed) == nil {
+	s = &side{tree: tree, recipe: tree.Recipe(), step: c.Step}
+	s.output = svc.buildOfTree(s.recipe, c.Step)
+	if pushed = s.output.ID[:2*sha1.Size]; svc.branch.Commit(pushed) == nil {
 		svc.branch.PushedAside(pushed, tree)
 	}
 	svc.w.record(history.Event{Aside: &history.Aside{
-		Service: svc.Name, Program: b.ID, Sound: b.behaviour.Sound(), Of: c.Commit.Commit, Without: without,
+		Service: svc.Name, Program: s.output.ID, Sound: s.output.behaviour.Sound(), Of: id, Without: without,
 	}})
-	return b, pushed
+	return s, pushed
 }
 
 func (svc *service) nextCommitID() string {
@@ -188,6 +191,7 @@ func (st *step) measureCommits(record *result.Record, out *result.Step) {
 	known, _ := st.w.world.Log.Truth.Service(svc.Name)
 	out.Floor = result.Of(float64(st.w.CommitsFloor(st.Commits)))
 	out.Commits = svc.branch.Figures(st.number, st.successes(), known.CommitByID)
+	out.SetBuilds(st.buildsBegun, int(st.buildsEnded.Load()))
 	out.Ending, out.MostExposed = st.endings(record)
 	record.MeasureHosts(out.Commits, svc.Name, st.began, st.ended)
 	for _, r := range st.rollouts() {

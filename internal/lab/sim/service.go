@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -39,6 +40,9 @@ type service struct {
 	payloads int
 	branch   branch.Branch
 	commits  map[string]*commit
+	// flaked has what has failed its first build already, and fates draws how each build goes.
+	flaked map[string]bool
+	fates  *rand.Rand
 	// shown are the rollouts as people have seen them. They belong to the leader's clock.
 	shown  []*shown
 	orders int

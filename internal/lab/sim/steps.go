@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -54,6 +55,8 @@ type step struct {
 	busyAt        time.Duration
 	changesSeen   int
 	lastUnshipped []int
+	buildsBegun   int
+	buildsEnded   atomic.Int64
 	// written has, by machine, the count of its disk as the step began, and after the step what it wrote meanwhile.
 	written map[*swarmsim.Machine]int64
 }

@@ -18,6 +18,9 @@ const (
 	claimWait = 2 * time.Second
 )
 
+// BuilderSlots is how many jobs a builder takes at once, and also how many build commands it runs at once.
+const BuilderSlots = builder.DefaultJobs
+
 // A Repository is the source that a builder follows, and what it takes to build that.
 type Repository interface {
 	// Branch returns the commits that have been merged for a service, oldest first.
@@ -50,6 +53,8 @@ type Job struct {
 	ControlWithout []string
 	// Over is set once the job has ended, or the leader has taken the claim away.
 	Over bool
+	// OnEnd, if set, is called then.
+	OnEnd func()
 
 	builder *builderNode
 	began   time.Duration
@@ -63,7 +68,7 @@ func (w *World) AddBuilder(p *Process, repository Repository, services []string)
 		for _, service := range services {
 			b.After(time.Duration(p.Random.Int64N(int64(pollEvery))), func() { b.watch(service) })
 		}
-		b.idle = builder.DefaultJobs
+		b.idle = BuilderSlots
 		b.claim()
 		if reverter, ok := repository.(Reverter); ok {
 			b.claimRevert(reverter)
@@ -134,7 +139,7 @@ func (b *builderNode) describe(service string, ids []string) (commits []*api.Com
 }
 
 func (b *builderNode) claim() {
-	life, branches := b.life, &api.ClaimCommitRequest{ReadMsAgo: map[string]int64{}}
+	life, branches := b.life, &api.ClaimCommitRequest{Jobs: BuilderSlots, ReadMsAgo: map[string]int64{}}
 	for service, at := range b.read {
 		branches.ReadMsAgo[service] = (b.Now() - at).Milliseconds()
 	}
@@ -227,6 +232,9 @@ func (j *Job) End() {
 		return
 	}
 	j.Over = true
+	if j.OnEnd != nil {
+		j.OnEnd()
+	}
 	j.builder.idle++
 	if j.builder.idle == 1 {
 		j.builder.claim()
