@@ -640,6 +640,62 @@ func (Build_Readiness) EnumDescriptor() ([]byte, []int) {
 	return file_fleet_proto_rawDescGZIP(), []int{32, 0}
 }
 
+type Stage_Priority int32
+
+const (
+	// Hosts are to run the build now.
+	Stage_PRIORITY_UNSPECIFIED Stage_Priority = 0
+	// It is a good build that they should be running already, as after a rollback.
+	Stage_PRIORITY_ROLLBACK Stage_Priority = 1
+	// A later train needs it.
+	Stage_PRIORITY_NEXT Stage_Priority = 2
+	// Nobody is waiting for it.
+	Stage_PRIORITY_SPARE Stage_Priority = 3
+)
+
+// Enum value maps for Stage_Priority.
+var (
+	Stage_Priority_name = map[int32]string{
+		0: "PRIORITY_UNSPECIFIED",
+		1: "PRIORITY_ROLLBACK",
+		2: "PRIORITY_NEXT",
+		3: "PRIORITY_SPARE",
+	}
+	Stage_Priority_value = map[string]int32{
+		"PRIORITY_UNSPECIFIED": 0,
+		"PRIORITY_ROLLBACK":    1,
+		"PRIORITY_NEXT":        2,
+		"PRIORITY_SPARE":       3,
+	}
+)
+
+func (x Stage_Priority) Enum() *Stage_Priority {
+	p := new(Stage_Priority)
+	*p = x
+	return p
+}
+
+func (x Stage_Priority) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Stage_Priority) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[11].Descriptor()
+}
+
+func (Stage_Priority) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[11]
+}
+
+func (x Stage_Priority) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Stage_Priority.Descriptor instead.
+func (Stage_Priority) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{34, 0}
+}
+
 type Incident_Kind int32
 
 const (
@@ -674,11 +730,11 @@ func (x Incident_Kind) String() string {
 }
 
 func (Incident_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[11].Descriptor()
+	return file_fleet_proto_enumTypes[12].Descriptor()
 }
 
 func (Incident_Kind) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[11]
+	return &file_fleet_proto_enumTypes[12]
 }
 
 func (x Incident_Kind) Number() protoreflect.EnumNumber {
@@ -732,11 +788,11 @@ func (x Proposal_State) String() string {
 }
 
 func (Proposal_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[12].Descriptor()
+	return file_fleet_proto_enumTypes[13].Descriptor()
 }
 
 func (Proposal_State) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[12]
+	return &file_fleet_proto_enumTypes[13]
 }
 
 func (x Proposal_State) Number() protoreflect.EnumNumber {
@@ -787,11 +843,11 @@ func (x Round_Outcome) String() string {
 }
 
 func (Round_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[13].Descriptor()
+	return file_fleet_proto_enumTypes[14].Descriptor()
 }
 
 func (Round_Outcome) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[13]
+	return &file_fleet_proto_enumTypes[14]
 }
 
 func (x Round_Outcome) Number() protoreflect.EnumNumber {
@@ -848,11 +904,11 @@ func (x Hold_Reason) String() string {
 }
 
 func (Hold_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[14].Descriptor()
+	return file_fleet_proto_enumTypes[15].Descriptor()
 }
 
 func (Hold_Reason) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[14]
+	return &file_fleet_proto_enumTypes[15]
 }
 
 func (x Hold_Reason) Number() protoreflect.EnumNumber {
@@ -914,11 +970,11 @@ func (x Hold_Guard) String() string {
 }
 
 func (Hold_Guard) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[15].Descriptor()
+	return file_fleet_proto_enumTypes[16].Descriptor()
 }
 
 func (Hold_Guard) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[15]
+	return &file_fleet_proto_enumTypes[16]
 }
 
 func (x Hold_Guard) Number() protoreflect.EnumNumber {
@@ -4226,14 +4282,15 @@ type Stage struct {
 	SizeBytes int64                  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// The build that the fleet holds, against which this one is best sent. Empty if there is none.
 	Base string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
-	// A host sets this on a good build that it should already be running, as after a rollback. The build is then fetched
-	// before those of other services.
+	// Deprecated: Marked as deprecated in fleet.proto.
 	Urgent bool `protobuf:"varint,4,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// Only the hosts of one assignment's group fetch this build, so they use the group's own swarm. In a catalogue it
 	// means that stores should fetch the build from each other, and from hosts only as a last resort.
 	ForGroup bool `protobuf:"varint,100,opt,name=for_group,json=forGroup,proto3" json:"for_group,omitempty"`
 	// Only in a catalogue: some store has the whole build, so fetching it is sure to get somewhere.
-	Stored        bool `protobuf:"varint,101,opt,name=stored,proto3" json:"stored,omitempty"`
+	Stored bool `protobuf:"varint,101,opt,name=stored,proto3" json:"stored,omitempty"`
+	// How the build shares a link with those of other services.
+	Priority      Stage_Priority `protobuf:"varint,9400,opt,name=priority,proto3,enum=fleetwave.v1.Stage_Priority" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4289,6 +4346,7 @@ func (x *Stage) GetBase() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *Stage) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
@@ -4308,6 +4366,13 @@ func (x *Stage) GetStored() bool {
 		return x.Stored
 	}
 	return false
+}
+
+func (x *Stage) GetPriority() Stage_Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Stage_PRIORITY_UNSPECIFIED
 }
 
 // What the hosts of one service are to run. It travels signed, and a host keeps the one with the highest epoch on disk.
@@ -7750,15 +7815,21 @@ const file_fleet_proto_rawDesc = "" +
 	"\bsequence\x18\xaa\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\awithout\x18\x14 \x03(\tR\awithout\x12\x1d\n" +
 	"\n" +
-	"built_from\x18\x15 \x01(\tR\tbuiltFrom\"\x9d\x01\n" +
+	"built_from\x18\x15 \x01(\tR\tbuiltFrom\"\xc0\x02\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x12\n" +
-	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
-	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
+	"\x04base\x18\x03 \x01(\tR\x04base\x12\x1a\n" +
+	"\x06urgent\x18\x04 \x01(\bB\x02\x18\x01R\x06urgent\x12\x1b\n" +
 	"\tfor_group\x18d \x01(\bR\bforGroup\x12\x16\n" +
-	"\x06stored\x18e \x01(\bR\x06stored\"\xb7\t\n" +
+	"\x06stored\x18e \x01(\bR\x06stored\x129\n" +
+	"\bpriority\x18\xb8I \x01(\x0e2\x1c.fleetwave.v1.Stage.PriorityR\bpriority\"b\n" +
+	"\bPriority\x12\x18\n" +
+	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11PRIORITY_ROLLBACK\x10\x01\x12\x11\n" +
+	"\rPRIORITY_NEXT\x10\x02\x12\x12\n" +
+	"\x0ePRIORITY_SPARE\x10\x03\"\xb7\t\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -8153,7 +8224,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 16)
+var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 17)
 var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
@@ -8167,228 +8238,230 @@ var file_fleet_proto_goTypes = []any{
 	(Run_Home)(0),         // 8: fleetwave.v1.Run.Home
 	(CanaryRun_Result)(0), // 9: fleetwave.v1.CanaryRun.Result
 	(Build_Readiness)(0),  // 10: fleetwave.v1.Build.Readiness
-	(Incident_Kind)(0),    // 11: fleetwave.v1.Incident.Kind
-	(Proposal_State)(0),   // 12: fleetwave.v1.Proposal.State
-	(Round_Outcome)(0),    // 13: fleetwave.v1.Round.Outcome
-	(Hold_Reason)(0),      // 14: fleetwave.v1.Hold.Reason
-	(Hold_Guard)(0),       // 15: fleetwave.v1.Hold.Guard
-	(*Signed)(nil),        // 16: fleetwave.v1.Signed
-	(*Stamp)(nil),         // 17: fleetwave.v1.Stamp
-	(*Node)(nil),          // 18: fleetwave.v1.Node
-	(*Scope)(nil),         // 19: fleetwave.v1.Scope
-	(*Session)(nil),       // 20: fleetwave.v1.Session
-	(*MemberList)(nil),    // 21: fleetwave.v1.MemberList
-	(*SerialRange)(nil),   // 22: fleetwave.v1.SerialRange
-	(*Keys)(nil),          // 23: fleetwave.v1.Keys
-	(*Envelope)(nil),      // 24: fleetwave.v1.Envelope
-	(*Limits)(nil),        // 25: fleetwave.v1.Limits
-	(*WanLimit)(nil),      // 26: fleetwave.v1.WanLimit
-	(*Service)(nil),       // 27: fleetwave.v1.Service
-	(*RolloutStage)(nil),  // 28: fleetwave.v1.RolloutStage
-	(*Window)(nil),        // 29: fleetwave.v1.Window
-	(*Source)(nil),        // 30: fleetwave.v1.Source
-	(*Forge)(nil),         // 31: fleetwave.v1.Forge
-	(*Run)(nil),           // 32: fleetwave.v1.Run
-	(*Port)(nil),          // 33: fleetwave.v1.Port
-	(*Resources)(nil),     // 34: fleetwave.v1.Resources
-	(*Override)(nil),      // 35: fleetwave.v1.Override
-	(*SecretRef)(nil),     // 36: fleetwave.v1.SecretRef
-	(*Health)(nil),        // 37: fleetwave.v1.Health
-	(*Selector)(nil),      // 38: fleetwave.v1.Selector
-	(*Values)(nil),        // 39: fleetwave.v1.Values
-	(*Policy)(nil),        // 40: fleetwave.v1.Policy
-	(*Amount)(nil),        // 41: fleetwave.v1.Amount
-	(*IgnoreSilent)(nil),  // 42: fleetwave.v1.IgnoreSilent
-	(*Canaries)(nil),      // 43: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 44: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 45: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 46: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 47: fleetwave.v1.Comparison
-	(*Build)(nil),         // 48: fleetwave.v1.Build
-	(*Release)(nil),       // 49: fleetwave.v1.Release
-	(*Stage)(nil),         // 50: fleetwave.v1.Stage
-	(*Goal)(nil),          // 51: fleetwave.v1.Goal
-	(*Stops)(nil),         // 52: fleetwave.v1.Stops
-	(*Assignment)(nil),    // 53: fleetwave.v1.Assignment
-	(*GoodReleases)(nil),  // 54: fleetwave.v1.GoodReleases
-	(*PermitScope)(nil),   // 55: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 56: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 57: fleetwave.v1.Wave
-	(*Ending)(nil),        // 58: fleetwave.v1.Ending
-	(*Incident)(nil),      // 59: fleetwave.v1.Incident
-	(*Notification)(nil),  // 60: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 61: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 62: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 63: fleetwave.v1.Revert
-	(*Proposal)(nil),      // 64: fleetwave.v1.Proposal
-	(*BuildResult)(nil),   // 65: fleetwave.v1.BuildResult
-	(*Commit)(nil),        // 66: fleetwave.v1.Commit
-	(*Tree)(nil),          // 67: fleetwave.v1.Tree
-	(*Trial)(nil),         // 68: fleetwave.v1.Trial
-	(*Round)(nil),         // 69: fleetwave.v1.Round
-	(*Hold)(nil),          // 70: fleetwave.v1.Hold
-	(*HoldOrder)(nil),     // 71: fleetwave.v1.HoldOrder
-	nil,                   // 72: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 73: fleetwave.v1.Scope.ServicesEntry
-	nil,                   // 74: fleetwave.v1.Run.EnvEntry
-	nil,                   // 75: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 76: fleetwave.v1.Run.PortsEntry
-	nil,                   // 77: fleetwave.v1.Override.EnvEntry
-	nil,                   // 78: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 79: fleetwave.v1.Health.HeadersEntry
-	nil,                   // 80: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 81: fleetwave.v1.Comparison.HeadersEntry
-	nil,                   // 82: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                   // 83: fleetwave.v1.Goal.UnchangedSinceEntry
-	(*Round_Side)(nil),    // 84: fleetwave.v1.Round.Side
-	(*CommitState)(nil),   // 85: fleetwave.v1.CommitState
+	(Stage_Priority)(0),   // 11: fleetwave.v1.Stage.Priority
+	(Incident_Kind)(0),    // 12: fleetwave.v1.Incident.Kind
+	(Proposal_State)(0),   // 13: fleetwave.v1.Proposal.State
+	(Round_Outcome)(0),    // 14: fleetwave.v1.Round.Outcome
+	(Hold_Reason)(0),      // 15: fleetwave.v1.Hold.Reason
+	(Hold_Guard)(0),       // 16: fleetwave.v1.Hold.Guard
+	(*Signed)(nil),        // 17: fleetwave.v1.Signed
+	(*Stamp)(nil),         // 18: fleetwave.v1.Stamp
+	(*Node)(nil),          // 19: fleetwave.v1.Node
+	(*Scope)(nil),         // 20: fleetwave.v1.Scope
+	(*Session)(nil),       // 21: fleetwave.v1.Session
+	(*MemberList)(nil),    // 22: fleetwave.v1.MemberList
+	(*SerialRange)(nil),   // 23: fleetwave.v1.SerialRange
+	(*Keys)(nil),          // 24: fleetwave.v1.Keys
+	(*Envelope)(nil),      // 25: fleetwave.v1.Envelope
+	(*Limits)(nil),        // 26: fleetwave.v1.Limits
+	(*WanLimit)(nil),      // 27: fleetwave.v1.WanLimit
+	(*Service)(nil),       // 28: fleetwave.v1.Service
+	(*RolloutStage)(nil),  // 29: fleetwave.v1.RolloutStage
+	(*Window)(nil),        // 30: fleetwave.v1.Window
+	(*Source)(nil),        // 31: fleetwave.v1.Source
+	(*Forge)(nil),         // 32: fleetwave.v1.Forge
+	(*Run)(nil),           // 33: fleetwave.v1.Run
+	(*Port)(nil),          // 34: fleetwave.v1.Port
+	(*Resources)(nil),     // 35: fleetwave.v1.Resources
+	(*Override)(nil),      // 36: fleetwave.v1.Override
+	(*SecretRef)(nil),     // 37: fleetwave.v1.SecretRef
+	(*Health)(nil),        // 38: fleetwave.v1.Health
+	(*Selector)(nil),      // 39: fleetwave.v1.Selector
+	(*Values)(nil),        // 40: fleetwave.v1.Values
+	(*Policy)(nil),        // 41: fleetwave.v1.Policy
+	(*Amount)(nil),        // 42: fleetwave.v1.Amount
+	(*IgnoreSilent)(nil),  // 43: fleetwave.v1.IgnoreSilent
+	(*Canaries)(nil),      // 44: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 45: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 46: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 47: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 48: fleetwave.v1.Comparison
+	(*Build)(nil),         // 49: fleetwave.v1.Build
+	(*Release)(nil),       // 50: fleetwave.v1.Release
+	(*Stage)(nil),         // 51: fleetwave.v1.Stage
+	(*Goal)(nil),          // 52: fleetwave.v1.Goal
+	(*Stops)(nil),         // 53: fleetwave.v1.Stops
+	(*Assignment)(nil),    // 54: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),  // 55: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),   // 56: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 57: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 58: fleetwave.v1.Wave
+	(*Ending)(nil),        // 59: fleetwave.v1.Ending
+	(*Incident)(nil),      // 60: fleetwave.v1.Incident
+	(*Notification)(nil),  // 61: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 62: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 63: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 64: fleetwave.v1.Revert
+	(*Proposal)(nil),      // 65: fleetwave.v1.Proposal
+	(*BuildResult)(nil),   // 66: fleetwave.v1.BuildResult
+	(*Commit)(nil),        // 67: fleetwave.v1.Commit
+	(*Tree)(nil),          // 68: fleetwave.v1.Tree
+	(*Trial)(nil),         // 69: fleetwave.v1.Trial
+	(*Round)(nil),         // 70: fleetwave.v1.Round
+	(*Hold)(nil),          // 71: fleetwave.v1.Hold
+	(*HoldOrder)(nil),     // 72: fleetwave.v1.HoldOrder
+	nil,                   // 73: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 74: fleetwave.v1.Scope.ServicesEntry
+	nil,                   // 75: fleetwave.v1.Run.EnvEntry
+	nil,                   // 76: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 77: fleetwave.v1.Run.PortsEntry
+	nil,                   // 78: fleetwave.v1.Override.EnvEntry
+	nil,                   // 79: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 80: fleetwave.v1.Health.HeadersEntry
+	nil,                   // 81: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 82: fleetwave.v1.Comparison.HeadersEntry
+	nil,                   // 83: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                   // 84: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Round_Side)(nil),    // 85: fleetwave.v1.Round.Side
+	(*CommitState)(nil),   // 86: fleetwave.v1.CommitState
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	72,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	19,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
-	20,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
+	73,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	20,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
+	21,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
 	0,   // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	73,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
-	18,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	25,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	23,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	18,  // 9: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
-	22,  // 10: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
-	17,  // 11: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	24,  // 12: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	26,  // 13: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	30,  // 14: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	32,  // 15: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	38,  // 16: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	40,  // 17: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	28,  // 18: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	38,  // 19: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	29,  // 20: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	74,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	19,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	26,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	24,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	19,  // 9: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
+	23,  // 10: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
+	18,  // 11: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	25,  // 12: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	27,  // 13: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	31,  // 14: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	33,  // 15: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	39,  // 16: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	41,  // 17: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	29,  // 18: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	39,  // 19: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	30,  // 20: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
 	3,   // 21: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	31,  // 22: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	32,  // 22: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
 	4,   // 23: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
 	4,   // 24: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
-	74,  // 25: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	75,  // 26: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	35,  // 27: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	75,  // 25: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	76,  // 26: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	36,  // 27: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
 	5,   // 28: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	37,  // 29: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	38,  // 29: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	6,   // 30: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	34,  // 31: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	35,  // 31: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
 	7,   // 32: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	76,  // 33: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	77,  // 33: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
 	8,   // 34: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
-	38,  // 35: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	77,  // 36: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	78,  // 37: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	79,  // 38: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	80,  // 39: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	47,  // 40: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	45,  // 41: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	43,  // 42: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	41,  // 43: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	41,  // 44: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	42,  // 45: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	41,  // 46: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	38,  // 47: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	17,  // 48: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	17,  // 49: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	17,  // 50: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	39,  // 35: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	78,  // 36: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	79,  // 37: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	80,  // 38: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	81,  // 39: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	48,  // 40: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	46,  // 41: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	44,  // 42: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	42,  // 43: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	42,  // 44: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	43,  // 45: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	42,  // 46: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	39,  // 47: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	18,  // 48: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	18,  // 49: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	18,  // 50: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
 	9,   // 51: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	81,  // 52: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	82,  // 53: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
-	17,  // 54: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	17,  // 55: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	17,  // 56: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	17,  // 57: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	67,  // 58: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
+	82,  // 52: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	83,  // 53: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	18,  // 54: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	18,  // 55: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	18,  // 56: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	18,  // 57: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	68,  // 58: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
 	10,  // 59: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
-	32,  // 60: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	38,  // 61: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	53,  // 62: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	49,  // 63: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	49,  // 64: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	83,  // 65: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	50,  // 66: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	32,  // 67: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	45,  // 68: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	52,  // 69: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	40,  // 70: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	49,  // 71: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	49,  // 72: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	50,  // 73: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	54,  // 74: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	49,  // 75: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	49,  // 76: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	49,  // 77: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	49,  // 78: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	40,  // 79: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	17,  // 80: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	57,  // 81: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	58,  // 82: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	62,  // 83: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	17,  // 84: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	17,  // 85: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 86: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 87: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	17,  // 88: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	17,  // 89: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	61,  // 90: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	11,  // 91: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	17,  // 92: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	17,  // 93: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	56,  // 94: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	44,  // 95: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	66,  // 96: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	66,  // 97: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	59,  // 98: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	17,  // 99: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	17,  // 100: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	17,  // 101: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	64,  // 102: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	12,  // 103: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	17,  // 104: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	17,  // 105: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	17,  // 106: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	17,  // 107: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	63,  // 108: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	65,  // 109: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	66,  // 110: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	17,  // 111: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	44,  // 112: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	68,  // 113: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	70,  // 114: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	71,  // 115: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	65,  // 116: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	85,  // 117: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	17,  // 118: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	17,  // 119: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	17,  // 120: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	69,  // 121: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	69,  // 122: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	69,  // 123: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	84,  // 124: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	84,  // 125: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	17,  // 126: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	17,  // 127: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	17,  // 128: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	13,  // 129: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	14,  // 130: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	15,  // 131: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	17,  // 132: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 133: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	36,  // 134: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	33,  // 135: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	36,  // 136: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	39,  // 137: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	67,  // 138: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	9,   // 139: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	140, // [140:140] is the sub-list for method output_type
-	140, // [140:140] is the sub-list for method input_type
-	140, // [140:140] is the sub-list for extension type_name
-	140, // [140:140] is the sub-list for extension extendee
-	0,   // [0:140] is the sub-list for field type_name
+	33,  // 60: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	11,  // 61: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
+	39,  // 62: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	54,  // 63: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	50,  // 64: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	50,  // 65: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	84,  // 66: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	51,  // 67: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	33,  // 68: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	46,  // 69: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	53,  // 70: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	41,  // 71: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	50,  // 72: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	50,  // 73: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	51,  // 74: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	55,  // 75: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	50,  // 76: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	50,  // 77: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	50,  // 78: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	50,  // 79: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	41,  // 80: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	18,  // 81: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	58,  // 82: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	59,  // 83: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	63,  // 84: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	18,  // 85: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	18,  // 86: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 87: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 88: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	18,  // 89: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	18,  // 90: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	62,  // 91: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	12,  // 92: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	18,  // 93: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	18,  // 94: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	57,  // 95: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	45,  // 96: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	67,  // 97: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	67,  // 98: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	60,  // 99: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	18,  // 100: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	18,  // 101: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	18,  // 102: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	65,  // 103: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	13,  // 104: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	18,  // 105: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	18,  // 106: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	18,  // 107: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	18,  // 108: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	64,  // 109: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	66,  // 110: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	67,  // 111: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	18,  // 112: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	45,  // 113: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	69,  // 114: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	71,  // 115: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	72,  // 116: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	66,  // 117: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	86,  // 118: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	18,  // 119: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	18,  // 120: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	18,  // 121: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	70,  // 122: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	70,  // 123: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	70,  // 124: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	85,  // 125: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	85,  // 126: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	18,  // 127: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	18,  // 128: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	18,  // 129: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	14,  // 130: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	15,  // 131: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	16,  // 132: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	18,  // 133: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 134: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	37,  // 135: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	34,  // 136: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	37,  // 137: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	40,  // 138: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	68,  // 139: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	9,   // 140: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	141, // [141:141] is the sub-list for method output_type
+	141, // [141:141] is the sub-list for method input_type
+	141, // [141:141] is the sub-list for extension type_name
+	141, // [141:141] is the sub-list for extension extendee
+	0,   // [0:141] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -8404,7 +8477,7 @@ func file_fleet_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
-			NumEnums:      16,
+			NumEnums:      17,
 			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -1534,7 +1534,9 @@ type Program struct {
 	// It was started as a candidate, and has not been accepted since.
 	Candidate bool `protobuf:"varint,703,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	// As in the order that started it. A supervisor of version 0.4.0 leaves it unspecified, and gives that kind of home.
-	Home          Run_Home `protobuf:"varint,8100,opt,name=home,proto3,enum=fleetwave.v1.Run_Home" json:"home,omitempty"`
+	Home Run_Home `protobuf:"varint,8100,opt,name=home,proto3,enum=fleetwave.v1.Run_Home" json:"home,omitempty"`
+	// With FAULT_CRASHED: it is known to have ended by an error of its own, and not because something killed or stopped it.
+	ByItself      bool `protobuf:"varint,9400,opt,name=by_itself,json=byItself,proto3" json:"by_itself,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1759,13 @@ func (x *Program) GetHome() Run_Home {
 		return x.Home
 	}
 	return Run_HOME_UNSPECIFIED
+}
+
+func (x *Program) GetByItself() bool {
+	if x != nil {
+		return x.ByItself
+	}
+	return false
 }
 
 // What an agent keeps on disk about one service.
@@ -2225,7 +2234,7 @@ const file_host_proto_rawDesc = "" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\x84\t\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xa2\t\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -2258,7 +2267,8 @@ const file_host_proto_rawDesc = "" +
 	"\x13others_await_signal\x18\xbd\x05 \x01(\bR\x11othersAwaitSignal\x12\x1f\n" +
 	"\vhome_in_use\x18\xbe\x05 \x01(\bR\thomeInUse\x12\x1d\n" +
 	"\tcandidate\x18\xbf\x05 \x01(\bR\tcandidate\x12+\n" +
-	"\x04home\x18\xa4? \x01(\x0e2\x16.fleetwave.v1.Run.HomeR\x04home\"{\n" +
+	"\x04home\x18\xa4? \x01(\x0e2\x16.fleetwave.v1.Run.HomeR\x04home\x12\x1c\n" +
+	"\tby_itself\x18\xb8I \x01(\bR\bbyItself\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +

@@ -129,6 +129,13 @@ func Stages(g *api.Goal) []*api.Stage {
 	return stages
 }
 
+// WithPriority returns a copy of a stage that has another priority.
+func WithPriority(s *api.Stage, priority api.Stage_Priority) *api.Stage {
+	s = proto.CloneOf(s)
+	s.Priority = priority
+	return s
+}
+
 // Good returns the newest two releases that have succeeded for the hosts of an assignment. Either may be nil.
 func Good(g *api.Goal, a *api.Assignment) (stable, fallback *api.Release) {
 	if own := a.GetGood(); own != nil {

@@ -38,6 +38,6 @@
 //   - The same calls in the same order give the same effects.
 //
 // layout.go chooses neighbours and gateways. node.go is the interface, and message.go the protocol. download.go tracks
-// each wanted build, fetch.go and pick.go make requests, and border.go holds the rules for importing. peer.go serves
+// each wanted build, fetch.go, priority.go and pick.go make requests, and border.go holds the rules for importing. peer.go serves
 // other nodes, estimator.go measures the network, and limits.go applies the operator's caps.
 package swarm

@@ -72,13 +72,11 @@ func (e *estimator) targetDelay(d *download) time.Duration {
 // room returns how many pieces of this size may be requested from the source now.
 func (n *Node) room(now Time, d *download, s *source, size int) int {
 	p := s.peer
-	leastPieces := 1
-	if d.amongStores && p.isStore() {
-		leastPieces = MaxLanes // There is no other source, and each new build finds the lanes idle and in slow start.
+	room := d.roomAt(p, size)
+	if room > 0 {
+		room = min(room, n.allowance(now, d, s))
 	}
-	room := min((max(p.window, leastPieces*size, minWindowBytes)-p.requestedBytes)/size, MaxRequests-len(p.requests))
-	if room <= 0 || now < p.bannedUntil || !s.trusted && len(p.requests) > 0 || !n.intake.allows(now) ||
-		!n.arrivals.allows(now) || !p.wan.allows(now) {
+	if room <= 0 {
 		return 0
 	}
 	// Each tier also has a window of its own, so that requests on long paths cannot crowd out the others. All downloads
@@ -88,15 +86,38 @@ func (n *Node) room(now Time, d *download, s *source, size int) int {
 	for _, o := range n.downloads {
 		queue, largest = max(queue, o.queue), max(largest, o.pieceBytes)
 	}
-	all := max(n.est.bytesIn(queue*4/3+2*p.roundTrip)+largest, max(leastPieces, 2+int(p.tier))*max(largest, minWindowBytes))
+	all := max(n.est.bytesIn(queue*4/3+2*p.roundTrip)+largest, max(d.leastPieces(p), 2+int(p.tier))*max(largest, minWindowBytes))
 	room = min(room, (all-n.est.requestedBytes[p.tier])/size)
-	if p.tier != sameRack && !n.isStore() {
-		room = min(room, n.est.maxBacklog(d, p.tier)-d.borders[p.tier].backlog)
-	}
 	if room*size < minWindowBytes/4 && room < MaxRequests/4 {
 		return 0 // Wait until small pieces can be requested in a batch.
 	}
 	return room
+}
+
+// roomAt returns how many pieces of this size fit into the peer's request window.
+func (d *download) roomAt(p *Peer, size int) int {
+	return min((max(p.window, d.leastPieces(p)*size, minWindowBytes)-p.requestedBytes)/size, MaxRequests-len(p.requests))
+}
+
+func (d *download) leastPieces(p *Peer) int {
+	if d.amongStores && p.isStore() {
+		return MaxLanes // There is no other source, and each new build finds the lanes idle and in slow start.
+	}
+	return 1
+}
+
+// allowance returns how many pieces may be requested from the source now, if the windows have room.
+func (n *Node) allowance(now Time, d *download, s *source) int {
+	p := s.peer
+	shunned := now < p.bannedUntil || (!s.trusted && len(p.requests) > 0)
+	capped := !n.intake.allows(now) || !n.arrivals.allows(now) || !p.wan.allows(now)
+	switch {
+	case shunned, capped, p.reserved, n.reservedTiers[p.tier]:
+		return 0
+	case p.tier != sameRack && !n.isStore():
+		return n.est.maxBacklog(d, p.tier) - d.borders[p.tier].backlog
+	}
+	return MaxRequests
 }
 
 // maxBacklog returns the limit on the backlog at a border, in pieces.
