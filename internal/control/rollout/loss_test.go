@@ -96,6 +96,27 @@ func TestAPlainKeepMustBringTheNewestGoalThatARelayHas(t *testing.T) {
 	}
 }
 
+func TestKeepWithoutTheLastGoalSendsNoHostToABuildThatTheStoresHaveDeleted(t *testing.T) {
+	r := overruled(t, 1, "relay")
+	r.runFor(10 * time.Second)
+	keep := &api.Command{Service: r.Svc().Name(), Kind: &api.Command_Keep{Keep: &api.KeepRequest{Recorded: true}}}
+	if err := r.leader.CheckLastGoal(keep); err != nil {
+		t.Errorf("while the stores have the build: %v", err)
+	}
+
+	r.leader.Inventory("store-a", &api.Inventory{})
+	r.leader.Inventory("store-b", &api.Inventory{})
+	r.runFor(time.Second)
+	if err := r.leader.CheckLastGoal(keep); err == nil || !strings.Contains(err.Error(), "no store has") {
+		t.Errorf("once they lack it: %v", err)
+	}
+
+	keep.LastGoal = &api.Goal{Epoch: r.Svc().Loss.KnownEpoch + 1}
+	if err := r.leader.CheckLastGoal(keep); err != nil {
+		t.Errorf("with the last goal, which shows whether hosts have it: %v", err)
+	}
+}
+
 func TestTheServicesThatOnlyRelaysKnowAreNamed(t *testing.T) {
 	r := newRig(t, 1, nil)
 	err := r.leader.Summary("relay", &api.Summary{Aggregates: []*api.Aggregate{{Service: "web", GoalEpoch: 9}, {Service: "draining"}}})

@@ -165,6 +165,12 @@ def commands_of(binary, *words):
                 yield from commands_of(binary, *words, word) if word not in (*words, "help") else []
 
 
+def spare_from_retention(f, release):
+    """Stores delete a build once ten newer ones of its service have come, and how many a storm ships is luck. A service with no other
+    builds keeps it for good."""
+    f.get("RegisterBuild", service="filler", build=release["build"], sizeBytes=release["sizeBytes"])
+
+
 def change_version(f, upgrade_controllers):
     new, storm, r = f"{f.tools}/fleetwave", Storm(f), random.Random(random.random())
     f.installed = {name: f.binary for name in f.nodes}
@@ -196,6 +202,7 @@ def change_version(f, upgrade_controllers):
     storm.calm(r)
     command(f, "D74", "backup", "previous.backup")
     backed_up, stable = now(), f.serving[f.hosts[0]][0]
+    spare_from_retention(f, f.get("GetService", service="app")["goal"]["stable"])
     view(f, "before the upgrade")
     programs = side_programs()
 
