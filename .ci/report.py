@@ -15,6 +15,7 @@ RESULT_LINES = {
 OWN_ERROR = r"DATA RACE|^panic: |_test\.go:\d+: "
 ERROR_LINE = OWN_ERROR + r"|(?<!--- )FAIL: |VIOLATION|HARNESS ERROR|: FAIL, "
 ERROR_LINES = 3  # An error often goes on in the next lines.
+LAST_LINES = 48  # That is enough for all that test/check/postmortem.py says.
 WIDTH = 500
 
 
@@ -29,7 +30,7 @@ def explain(title: str, lines: list[str]) -> list[str]:
     """Gives the end of a failure's output, and then its errors, which a long log would bury."""
     lines = [line[:WIDTH] for line in lines if line.strip() and not line.startswith("=== ")]
     errors = ["\n".join(lines[i:i + ERROR_LINES]) for i, line in enumerate(lines) if re.search(ERROR_LINE, line)]
-    return [f"---- {title}", *lines[-40:], *([f"---- The errors of {title}", *errors[:5], *errors[5:][-5:]] if errors else [])]
+    return [f"---- {title}", *lines[-LAST_LINES:], *([f"---- The errors of {title}", *errors[:5], *errors[5:][-5:]] if errors else [])]
 
 
 def read(result: Result) -> Report:

@@ -12,7 +12,7 @@ from typing import Any
 from harness.rig import BINARY, Json, SOURCE, get, main, must, need, reaping, run, until, write
 
 CHECK = os.path.join(SOURCE, 'test', 'check', 'fleet')
-sys.path.insert(0, CHECK)
+sys.path[:0] = [CHECK, os.path.dirname(CHECK)]
 import fleet  # type: ignore[import-not-found]  # noqa: E402
 import machines  # type: ignore[import-not-found]  # noqa: E402
 from machines import PORT, background, now  # noqa: E402, F401

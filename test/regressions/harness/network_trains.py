@@ -9,7 +9,7 @@ from harness import rig
 from harness.rig import BINARY, SOURCE
 
 CHECK = os.path.join(SOURCE, 'test', 'check', 'trains')
-sys.path.insert(0, CHECK)
+sys.path[:0] = [CHECK, os.path.dirname(CHECK)]
 import fleet  # type: ignore[import-not-found]  # noqa: E402
 from fleet import background, need, now, sh, until  # noqa: E402, F401
 
