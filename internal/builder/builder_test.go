@@ -249,10 +249,10 @@ func (w *world) Write(p []byte) (int, error) {
 // catchUp has a builder report the branch. If that waits, an operator accepts its tip.
 func (w *world) catchUp(b *builder) {
 	w.t.Helper()
-	space, release := b.workspace("web")
+	m, release := b.mirror(w.service.Source.Repository)
 	defer release()
 	poll := func() error {
-		return b.poll(w.t.Context(), &watcher{service: "web", source: w.service.Source}, space.mirror)
+		return b.poll(w.t.Context(), &watcher{service: "web", source: w.service.Source}, m)
 	}
 	err := poll()
 	if waiting, waits := errors.AsType[waitingTip](err); waits {
@@ -409,7 +409,7 @@ func TestAFailureIsBlamedOnTheCommitOrTheBuilder(t *testing.T) {
 		t.Errorf("a lost claim gave %q", got)
 	}
 	w.service.Source.Repository, w.lost = "/nowhere", false
-	if got := w.outcome(b, w.commit("unreachable")); !strings.HasPrefix(got, "let go: git fetch") {
+	if got := w.outcome(b, w.commit("unreachable")); !strings.HasPrefix(got, "let go: git ls-remote") {
 		t.Errorf("an unreachable repository gave %q", got)
 	}
 }
@@ -472,13 +472,13 @@ func TestAnOutputThatFailsVerificationIsNeverPublished(t *testing.T) {
 func TestADamagedMirrorIsReplaced(t *testing.T) {
 	w := newWorld(t)
 	b := w.builder(Config{})
-	space, release := b.workspace("web")
+	m, release := b.mirror(w.service.Source.Repository)
 	defer release()
 	commit := w.script("echo fine > out")
 	w.outcome(b, commit)
 
 	blob := w.git("rev-parse", "HEAD:build")
-	if err := os.Remove(filepath.Join(space.mirror.dir, "objects", blob[:2], blob[2:])); err != nil {
+	if err := os.Remove(filepath.Join(m.dir, "objects", blob[:2], blob[2:])); err != nil {
 		t.Fatal(err)
 	}
 	for range maxMirrorFailures {
@@ -510,7 +510,7 @@ func TestABuildUserCannotReadTheBuildersSecrets(t *testing.T) {
 // The test's own binary stands in for a builder, which is killed while its command's grandchild holds a pipe open.
 func TestABuildDiesWithItsBuilder(t *testing.T) {
 	if os.Getenv("BE_A_BUILDER") != "" {
-		a, _ := new(builder).account(nil)
+		a, _ := new(builder).account("", nil)
 		go self().run(t.Context(), ".", os.Stdout, os.Stdout, "sh", "-c", "(echo 1; sleep 600) & wait")
 		a.run(t.Context(), ".", os.Stdout, os.Stdout, "sh", "-c", "setsid sh -c 'echo 2; sleep 600' & wait")
 		return

@@ -233,7 +233,7 @@ func TestFilesOfLFSAreFetchedAndChecked(t *testing.T) {
 		t.Error("another site was given a login")
 	}
 
-	kept, _ := filepath.Glob(b.workspaces["web"].mirror.lfsFolder() + "/*/*/*")
+	kept, _ := filepath.Glob(w.mirror(b).lfsFolder() + "/*/*/*")
 	os.WriteFile(kept[0], []byte("rotten"), 0o644)
 	w.expectOutcome(b, commit, `let go: this builder's copy of "model.bin" from Git LFS is damaged`)
 	w.expectOutcome(b, commit, "built: model inner")

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/filelock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -49,4 +52,51 @@ func lockFolder(ctx context.Context, dataDir string) (*os.File, error) {
 		}
 	}
 	return lock, nil
+}
+
+// keepFolder keeps a service's or a repository's folder from being removed. It needs b.mu, and release takes that.
+func (b *builder) keepFolder(name string) (release func()) {
+	b.inUse[name]++
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if b.inUse[name]--; b.inUse[name] == 0 {
+			delete(b.inUse, name)
+		}
+	}
+}
+
+// removeUnusedFolders removes the folders of services that are gone, and of repositories that no service names.
+func (b *builder) removeUnusedFolders(listed map[string]*api.GetServiceResponse) {
+	needed, addresses := map[string]bool{}, map[string]bool{}
+	for name, s := range listed {
+		needed[name], addresses[s.Service.Source.Repository] = true, true
+	}
+	for address := range addresses {
+		needed[b.repositoryName(address)] = true
+	}
+	entries, _ := os.ReadDir(b.dir)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, entry := range entries {
+		if name := entry.Name(); !needed[name] && b.inUse[name] == 0 {
+			delete(b.workspaces, name)
+			delete(b.mirrors, name)
+			b.trash.discard(filepath.Join(b.dir, name))
+		}
+	}
+	maps.DeleteFunc(b.setbacks, func(service string, _ setback) bool { return !needed[service] })
+	maps.DeleteFunc(b.revertSetbacks, func(service string, _ *api.Setback) bool { return !needed[service] })
+}
+
+// leftovers matches what an earlier run has left and this one cannot use: the mirrors that each service had up to version 0.4.0.
+var leftovers = []string{"[^" + repositoryPrefix + "]*/mirror.git", "[^" + repositoryPrefix + "]*/submodules"}
+
+func (b *builder) discardLeftovers() {
+	for _, pattern := range leftovers {
+		found, _ := fs.Glob(os.DirFS(b.dir), pattern)
+		for _, name := range found {
+			b.trash.discard(filepath.Join(b.dir, name))
+		}
+	}
 }

@@ -33,13 +33,13 @@ func TestARevertByAForgesButtonCountsIfItLeavesNothing(t *testing.T) {
 			revert := w.commit(strings.Replace(c.revert, "ID", bad, 1))
 			w.git("push", "origin", "main")
 
-			space, release := w.builder(Config{}).workspace("web")
+			m, release := w.builder(Config{}).mirror(w.service.Source.Repository)
 			defer release()
-			tip, err := space.mirror.fetch(t.Context(), w.service.Source)
+			tip, err := m.fetch(t.Context(), w.service.Source)
 			if err != nil {
 				t.Fatal(err)
 			}
-			later, err := space.mirror.commitsAfter(t.Context(), w.job(bad), tip)
+			later, err := m.commitsAfter(t.Context(), w.job(bad), tip)
 			if counts := FindRevert(records(later), bad) == revert; err != nil || counts == c.keeps {
 				t.Errorf("that it counts is %v, and the error is %v", counts, err)
 			}

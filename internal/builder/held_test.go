@@ -9,9 +9,9 @@ import (
 )
 
 func (w *world) mirror(b *builder) *mirror {
-	space, release := b.workspace(w.service.Name)
+	m, release := b.mirror(w.service.Source.Repository)
 	w.t.Cleanup(release)
-	return space.mirror
+	return m
 }
 
 func TestAHeldChangeIsRecognisedInASquash(t *testing.T) {

@@ -112,12 +112,14 @@ func TestABuildCannotTouchTheFilesOrProcessesOfAnotherService(t *testing.T) {
 	dir = strings.TrimSuffix(dir, ".")
 	defer os.WriteFile(filepath.Join(dir, "finish"), nil, 0o644)
 
+	victimsMirror := w.mirror(b).dir
 	attack := w.script(fmt.Sprintf(`exec > out 2> /dev/null; echo tried
-		for path in %s/cache %s/out %s/services/web/mirror.git/HEAD %s; do cat $path > /dev/null && echo read $path; done
+		for path in %s/cache %s/out %s/HEAD %s; do cat $path > /dev/null && echo read $path; done
 		(echo backdoor > %[2]s/out) && echo replaced the output
 		for p in /proc/[0-9]*; do grep -qa FLEETWAVE_SERVICE=web $p/environ && kill -0 ${p#/proc/} && echo can kill $p; done
 		grep -qa '%[5]s' /proc/%[6]d/cmdline && echo sees the builder
-		true`, home, dir, data, shared, filepath.Base(os.Args[0]), os.Getpid()))
+		true`, home, dir, victimsMirror, shared, filepath.Base(os.Args[0]), os.Getpid()))
+	w.service.Source.Repository += "/" // Only services with the very same address share a mirror.
 	if got := w.buildAs(b, "evil", attack); got != "tried" {
 		t.Errorf("the attacker %s", got)
 	}
@@ -171,7 +173,7 @@ func TestAServiceKeepsItsUserAndCachesButNoneThatWereShared(t *testing.T) {
 func TestNoTwoServicesGetTheSameUser(t *testing.T) {
 	w := newWorld(t)
 	b := w.isolatingBuilder(t.TempDir())
-	b.users.lastUID = b.users.firstUID + 3
+	b.users.lastUID = b.users.firstUID + 4 // One is the repository's.
 	commit, seen := w.script("id -u > out"), map[string]bool{}
 	for _, service := range []string{"a", "b", "c", "d"} {
 		seen[w.buildAs(b, service, commit)] = true

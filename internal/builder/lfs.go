@@ -126,6 +126,11 @@ func (a attempt) downloadLFS(ctx context.Context, tree workTree, missing []lfsPo
 	if len(paths) <= maxLFSNamed && !slices.ContainsFunc(paths, func(path string) bool { return !plainPath.MatchString(path) }) {
 		args = append(args, "--include="+strings.Join(paths, ","))
 	}
+	// When a server fails, git-lfs logs git's variables, which hold the login's name. Builds can read the rest of the mirror.
+	logs := filepath.Join(tree.mirror.dir, "lfs", "logs")
+	if err := errors.Join(os.MkdirAll(logs, 0o755), os.Chmod(logs, 0o700)); err != nil {
+		return err
+	}
 	_, err = tree.mirror.account().with(from.env...).git(ctx, tree.mirror.dir, append(args, "origin", tree.commit)...)
 	if failed, ofGit := errors.AsType[gitError](err); ofGit {
 		return fmt.Errorf("git lfs: %s", failed.stderr)

@@ -3,6 +3,7 @@ package builder
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -31,7 +32,7 @@ const (
 	stallTimeout, maxPatience = 30 * time.Second, gitTimeout
 	// lookEvery is how often a fetch, or a wait for one, checks for a stall.
 	lookEvery = 20 * time.Millisecond
-	// maxMirrorFailures is how many consecutive failures make the builder assume that the mirror is damaged.
+	// maxMirrorFailures is how many consecutive failures make the builder look for damage in the mirror.
 	maxMirrorFailures = 3
 
 	maxTextBytes = 200 // the limit for a commit's subject or author
@@ -39,13 +40,13 @@ const (
 	// the newest maxMergedInFull.
 	maxMerged, maxMergedInFull = fleet.MaxMerged, 50
 
-	tipRef = "refs/heads/tip"
+	headsPrefix = "refs/heads/"
 	// submoduleMode is the mode of a submodule in git's trees.
 	submoduleMode = "160000"
 )
 
-// A mirror is a bare copy of one service's branch. Checkouts borrow its objects. The remote's address is never written
-// into it, because an address can hold a password and the service's builds can read the mirror.
+// A mirror is a bare copy of the branches of one repository that services follow. Checkouts borrow its objects. The remote's address is
+// never written into it, because an address can hold a password and builds can read the mirror.
 type mirror struct {
 	dir string
 
@@ -57,6 +58,9 @@ type mirror struct {
 	// deletions grows whenever it is deleted. A checkout that was made before then has lost its objects.
 	deletions atomic.Int32
 	fetching  progress
+	answers   answers
+	// submodules has the *mirror of each submodule, by its folder.
+	submodules sync.Map
 	// meetings has the answers of mayMeet, and meetingCount counts those ever stored.
 	meetings     sync.Map
 	meetingCount atomic.Int64
@@ -64,6 +68,31 @@ type mirror struct {
 	mu       sync.Mutex    // held while fetching, and taken with lock
 	opened   bool          // the repository exists, and has no stale lock files
 	patience time.Duration // what the next fetch gets, if the last one stalled
+	last     map[fetchKey]fetchResult
+
+	checking  sync.Mutex // held while it is searched for damage
+	nextCheck time.Time
+}
+
+// A fetchKey says what a fetch brings.
+type fetchKey struct {
+	branch   string
+	withTags bool
+}
+
+func fetchFor(src *api.Source) fetchKey {
+	return fetchKey{src.Branch, !src.WithoutTags && src.BuildCommand != ""}
+}
+
+// ref is where the mirror has the branch's tip. Under its own name, a branch could be what HEAD points to, or clash with a renamed one.
+func (k fetchKey) ref() string {
+	return fmt.Sprintf("%stip-%.8x", headsPrefix, sha256.Sum256(fmt.Append(nil, k)))
+}
+
+type fetchResult struct {
+	began, ended time.Time
+	tip          string
+	err          error
 }
 
 var (
@@ -110,23 +139,27 @@ func (m *mirror) git(ctx context.Context, args ...string) (string, error) {
 func remoteTip(ctx context.Context, dir string, src *api.Source) (string, error) {
 	tip, err := remoteBranch(ctx, dir, src, src.Branch)
 	if err == nil && tip == "" {
-		err = fmt.Errorf("the repository has no branch %q: push it, or correct source.branch", src.Branch)
+		err = noSuchBranch(src.Branch)
 	}
 	return tip, err
 }
 
+func noSuchBranch(branch string) error {
+	return fmt.Errorf("the repository has no branch %q: push it, or correct source.branch", branch)
+}
+
 // remoteBranch returns the tip of any branch of the remote, or "" if it has no such branch.
 func remoteBranch(ctx context.Context, dir string, src *api.Source, branch string) (string, error) {
-	ref := "refs/heads/" + branch
-	refs, err := remoteRefs(ctx, dir, src, "--heads", ref)
+	ref := headsPrefix + branch
+	refs, err := remoteRefs(ctx, dir, src.Repository, "--heads", ref)
 	return refs[ref], err
 }
 
 // remoteRefs returns the ids of the remote's refs whose names end with a pattern. Kind is an option of ls-remote.
-func remoteRefs(ctx context.Context, dir string, src *api.Source, kind, pattern string) (map[string]string, error) {
+func remoteRefs(ctx context.Context, dir, repository, kind, pattern string) (map[string]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	from, out := remoteOf(src.Repository), ""
+	from, out := remoteOf(repository), ""
 	err := refusedLogins.try(from, func() (err error) {
 		out, err = self().with(from.env...).with("LC_ALL=C").git(ctx, dir, "ls-remote", kind, "--", from.address, pattern)
 		return err
@@ -141,17 +174,59 @@ func remoteRefs(ctx context.Context, dir string, src *api.Source, kind, pattern 
 
 // fetch brings the branch up to date, and returns its tip as of some moment after the call began.
 func (m *mirror) fetch(ctx context.Context, src *api.Source) (tip string, err error) {
+	fetched := m.fetchUnlessAt(ctx, src, "")
+	return fetched.tip, fetched.err
+}
+
+// fetchUnlessAt is like fetch, but if the last fetch has brought a wanted tip, it returns that one. Callers share each other's fetches.
+func (m *mirror) fetchUnlessAt(ctx context.Context, src *api.Source, wanted string) fetchResult {
+	called := time.Now()
 	if err := m.lock(ctx); err != nil {
-		return "", err
+		return fetchResult{err: err}
 	}
 	defer m.mu.Unlock()
-	if err := m.open(ctx, func() (string, error) { return remoteTip(ctx, filepath.Dir(m.dir), src) }); err != nil {
+	key := fetchFor(src)
+	switch last := m.last[key]; {
+	case last.err != nil && last.ended.After(called):
+		return fetchResult{err: errors.New(last.err.Error())} // Without its type, it is not counted against the mirror again.
+	case last.err == nil && last.began.After(called), wanted != "" && last.tip == wanted:
+		return last
+	}
+	fetched := fetchResult{began: time.Now()}
+	fetched.tip, fetched.err = m.fetchBranch(ctx, src, key)
+	if fetched.ended = time.Now(); ctx.Err() == nil {
+		if m.last == nil {
+			m.last = map[fetchKey]fetchResult{}
+		}
+		m.last[key] = fetched
+	}
+	return fetched
+}
+
+// tipAfter returns the branch's tip for a caller that has just read the controllers' head, and had seen some tip before. That is one
+// which contains the head, or else one that was fetched after the call began. With an earlier one, a commit that another builder has
+// reported in between would seem to have been removed by a force push.
+func (m *mirror) tipAfter(ctx context.Context, src *api.Source, head, seen string) (string, error) {
+	called := time.Now()
+	fetched := m.fetchUnlessAt(ctx, src, seen)
+	if fetched.err != nil || fetched.began.After(called) || head == "" {
+		return fetched.tip, fetched.err
+	}
+	if forward, err := m.includes(ctx, fetched.tip, head); err != nil || forward {
+		return fetched.tip, err
+	}
+	return m.fetch(ctx, src)
+}
+
+func (m *mirror) fetchBranch(ctx context.Context, src *api.Source, key fetchKey) (tip string, err error) {
+	if err := m.open(ctx, func() (string, error) { return remoteTip(ctx, m.folder(), src) }); err != nil {
 		return "", err
 	}
-	refspecs := []string{"+refs/heads/" + src.Branch + ":" + tipRef}
-	if !src.WithoutTags && src.BuildCommand != "" {
+	var refspecs []string
+	if key.withTags { // Git writes refs in this order, so the tip's shows that its tags are here.
 		refspecs = append(refspecs, "+refs/tags/*:refs/tags/*")
 	}
+	refspecs = append(refspecs, "+"+headsPrefix+src.Branch+":"+key.ref())
 	if err := m.fetchLocked(ctx, remoteOf(src.Repository), refspecs...); err != nil {
 		return "", err
 	}
@@ -159,10 +234,11 @@ func (m *mirror) fetch(ctx context.Context, src *api.Source) (tip string, err er
 	if _, err := m.git(ctx, "gc", "--auto", "--quiet"); err != nil {
 		m.opened = false
 	}
-	return m.git(ctx, "rev-parse", "--verify", tipRef)
+	return m.git(ctx, "rev-parse", "--verify", key.ref())
 }
 
 func (m *mirror) fetchLocked(ctx context.Context, from remote, refspecs ...string) error {
+	m.answers.forget()
 	patience := cmp.Or(m.patience, m.stallAfter, stallTimeout)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -207,8 +283,24 @@ func (m *mirror) obtain(ctx context.Context, src *api.Source, commit string) err
 	return m.fetchLocked(ctx, remoteOf(src.Repository), commit)
 }
 
+// obtainTags sees to it that the tags which were pushed with some commits are here, if a service's builds see tags. A fetch for another
+// service may have brought those commits alone.
+func (m *mirror) obtainTags(ctx context.Context, src *api.Source, commits ...string) error {
+	key := fetchFor(src)
+	for _, commit := range commits {
+		if commit == "" || !key.withTags {
+			continue
+		}
+		if fetched, _ := m.ask(ctx, "merge-base", "--is-ancestor", "--end-of-options", commit, key.ref()); !fetched {
+			_, err := m.fetch(ctx, src)
+			return err
+		}
+	}
+	return nil
+}
+
 func (m *mirror) has(ctx context.Context, commit string) bool {
-	_, err := m.git(ctx, "cat-file", "-e", "--end-of-options", commit+"^{commit}")
+	_, err := m.gitOnce(ctx, "cat-file", "-e", "--end-of-options", commit+"^{commit}")
 	return err == nil
 }
 
@@ -217,7 +309,7 @@ func (m *mirror) open(ctx context.Context, anyCommit func() (string, error)) err
 	if m.opened {
 		return nil
 	}
-	// The workspace stays private until buildUsers.admit opens it to the service's user.
+	// The repository's folder stays private until buildUsers.admit opens it to its services.
 	if err := errors.Join(os.MkdirAll(filepath.Dir(m.dir), 0o700), os.MkdirAll(m.dir, 0o755)); err != nil {
 		return err
 	}
@@ -255,15 +347,35 @@ func objectFormat(id string) string {
 	return "sha1"
 }
 
-// noteFailure is told of every failure of work that uses the mirror. A mirror in which git keeps failing is deleted, since git does not
-// repair damaged objects. It is kept while the remote does not answer, which may be the cause, and could not replace it.
+// noteFailure is told of every failure of work that uses the mirror. If git keeps failing in it and finds damage, it is deleted, since git
+// repairs nothing. It is kept while the remote does not answer, which may be the cause, and could not replace it.
 func (m *mirror) noteFailure(ctx context.Context, src *api.Source, err error) {
 	if failed, ofGit := errors.AsType[gitError](err); !ofGit || failed.command == "push" || failed.command == "ls-remote" {
 		return
 	}
-	if _, err := remoteTip(ctx, filepath.Dir(m.dir), src); err == nil && m.failures.Add(1) >= maxMirrorFailures {
+	m.answers.forget() // It may have lost a commit that it had.
+	if !m.checking.TryLock() {
+		return
+	}
+	defer m.checking.Unlock()
+	if _, err := remoteTip(ctx, m.folder(), src); err == nil && m.failures.Add(1) >= maxMirrorFailures && m.isDamaged(ctx) {
 		m.discard(ctx)
 	}
+}
+
+// isDamaged reads the whole mirror, so that one service's trouble does not stop the builds of the others. It spends at most a tenth of
+// the time on that, and otherwise says no.
+func (m *mirror) isDamaged(ctx context.Context) bool {
+	began := time.Now()
+	if began.Before(m.nextCheck) {
+		return false
+	}
+	if _, err := m.git(ctx, "fsck", "--no-dangling", "--no-progress"); err != nil {
+		return ctx.Err() == nil
+	}
+	m.failures.Store(0)
+	m.nextCheck = began.Add(10 * time.Since(began))
+	return false
 }
 
 // discard deletes the mirror.
@@ -273,7 +385,8 @@ func (m *mirror) discard(ctx context.Context) {
 	}
 	defer m.mu.Unlock()
 	m.failures.Store(0)
-	m.opened = false
+	m.opened, m.last = false, nil
+	defer m.answers.forget()
 	m.deletions.Add(1)
 	defer m.deletions.Add(1) // for a checkout that begins meanwhile
 	_ = os.RemoveAll(m.dir)  // If this fails, the next fetch reports it.
@@ -380,12 +493,12 @@ func (m *mirror) descendants(ctx context.Context, from, to string) (map[string]c
 }
 
 func (m *mirror) contains(ctx context.Context, descendant, ancestor string) (bool, error) {
-	return m.ask(ctx, "merge-base", "--is-ancestor", ancestor, descendant)
+	return yesOrNo(m.gitOnce(ctx, "merge-base", "--is-ancestor", ancestor, descendant))
 }
 
 // includes is contains for a commit that may not be here.
 func (m *mirror) includes(ctx context.Context, tip, commit string) (bool, error) {
-	if here, err := m.ask(ctx, "rev-parse", "--quiet", "--verify", "--end-of-options", commit+"^{commit}"); err != nil || !here {
+	if here, err := yesOrNo(m.gitOnce(ctx, "rev-parse", "--quiet", "--verify", "--end-of-options", commit+"^{commit}")); err != nil || !here {
 		return false, err
 	}
 	return m.contains(ctx, tip, commit)
@@ -393,7 +506,10 @@ func (m *mirror) includes(ctx context.Context, tip, commit string) (bool, error)
 
 // ask runs a command that says no by exiting with 1. Any other failure is no answer.
 func (m *mirror) ask(ctx context.Context, args ...string) (bool, error) {
-	_, err := m.git(ctx, args...)
+	return yesOrNo(m.git(ctx, args...))
+}
+
+func yesOrNo(_ string, err error) (bool, error) {
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
 		return false, nil
 	}
@@ -402,7 +518,7 @@ func (m *mirror) ask(ctx context.Context, args ...string) (bool, error) {
 
 // log lists commits, parents before their children.
 func (m *mirror) log(ctx context.Context, revisions ...string) ([]commit, error) {
-	out, err := m.git(ctx, slices.Concat(
+	out, err := m.gitOnce(ctx, slices.Concat(
 		[]string{"log", "-z", "--topo-order", "--reverse", "--no-show-signature", "--format=%H %P%n%an%n%s%n%B"},
 		revisions, []string{"--"})...)
 	if err != nil {
@@ -461,7 +577,7 @@ func (m *mirror) describe(ctx context.Context, c commit, before string) error {
 
 // changedFiles lists the files in which two commits or trees differ. If there are paths, it lists only those that they cover.
 func (m *mirror) changedFiles(ctx context.Context, paths []string, from, to string) (files []string, err error) {
-	out, err := m.git(ctx, "diff-tree", "-r", "-z", "--raw", "--ignore-submodules=none", from, to, "--")
+	out, err := m.gitOnce(ctx, "diff-tree", "-r", "-z", "--raw", "--ignore-submodules=none", from, to, "--")
 	covered, fields := fleet.ParsePaths(paths), strings.Split(out, "\x00")
 	for i := 1; i < len(fields); i += 2 {
 		modes, name := fields[i-1], fields[i] // The first begins with the file's two modes, as in ":100644 160000 ".

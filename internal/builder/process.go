@@ -117,8 +117,8 @@ type gitError struct {
 func (e gitError) Error() string { return fmt.Sprintf("git %s: %v: %s", e.command, e.cause, e.stderr) }
 func (e gitError) Unwrap() error { return e.cause }
 
-// progressLines match what git prints about its progress, which explains no failure.
-var progressLines = regexp.MustCompile(`(?m)^(.*\r|.*, done\. *(\n|$)|remote: Total .*\n?)`)
+// progressLines match what git prints about its progress and its packets, which explains no failure.
+var progressLines = regexp.MustCompile(`(?m)^(packet: .*\n?|.*\r|.*, done\. *(\n|$)|remote: Total .*\n?)`)
 
 // git returns the output of a git command. If the command fails, the error includes the end of its stderr.
 func (a account) git(ctx context.Context, dir string, args ...string) (string, error) {

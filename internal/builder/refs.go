@@ -46,17 +46,17 @@ func (b *builder) pushOwnCommits(ctx context.Context, m *mirror, src *api.Source
 }
 
 func (b *builder) keepRemovingOldRefs(ctx context.Context, service string, src *api.Source) {
-	space, release := b.workspace(service)
+	m, release := b.mirror(src.Repository)
 	defer release()
 	for mayPush(src) && wait.Sleep(ctx, removeRefsEvery) {
-		if err := b.removeOldRefs(ctx, space.mirror, src); err != nil && ctx.Err() == nil {
+		if err := b.removeOldRefs(ctx, m, src); err != nil && ctx.Err() == nil {
 			b.log.Warn("cannot remove the old refs under "+ownRefs, "service", service, "err", err)
 		}
 	}
 }
 
 func (b *builder) removeOldRefs(ctx context.Context, m *mirror, src *api.Source) error {
-	refs, err := remoteRefs(ctx, b.dir, src, "--refs", ownRefs+"*")
+	refs, err := remoteRefs(ctx, b.dir, src.Repository, "--refs", ownRefs+"*")
 	if err != nil {
 		return err
 	}

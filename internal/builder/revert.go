@@ -88,12 +88,12 @@ func (b *builder) runRevert(ctx context.Context, job *api.RevertJob) error {
 	if job.Culprit.Before == "" { // The controllers know no earlier commit. Its rounds have left it out in the same way.
 		job.Culprit.Before = job.Culprit.Commit + "^"
 	}
-	space, release := b.workspace(job.Service.Name)
+	m, release := b.mirror(job.Service.Source.Repository)
 	defer release()
 	log := b.log.With("service", job.Service.Name, "culprit", fleet.Short(job.Culprit.Commit))
 	result := &api.FinishRevertRequest{Service: job.Service.Name, Culprit: job.Culprit.Commit}
 	for refusals := 0; result.Commit == "" && result.Proposal == nil && result.Refusal == ""; {
-		revert, proposal, err := b.tryRevert(ctx, space.mirror, job)
+		revert, proposal, err := b.tryRevert(ctx, m, job)
 		_, refused := errors.AsType[refusal](err)
 		switch {
 		case err == nil && proposal != nil:
@@ -108,7 +108,7 @@ func (b *builder) runRevert(ctx context.Context, job *api.RevertJob) error {
 			wait.Sleep(ctx, retryPause)
 			return nil
 		case !refused:
-			space.mirror.noteFailure(ctx, job.Service.Source, err)
+			m.noteFailure(ctx, job.Service.Source, err)
 			return err
 		case refusals+1 < revertTries:
 			refusals++
@@ -120,7 +120,7 @@ func (b *builder) runRevert(ctx context.Context, job *api.RevertJob) error {
 	}
 
 	// Report the branch now: the revert's build should not wait for the next poll.
-	err := b.poll(ctx, &watcher{service: job.Service.Name, source: job.Service.Source}, space.mirror)
+	err := b.poll(ctx, &watcher{service: job.Service.Name, source: job.Service.Source}, m)
 	if err == nil || result.Refusal != "" {
 		_, err = call(ctx, b.controllers.FinishRevert, result)
 	}

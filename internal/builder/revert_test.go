@@ -144,7 +144,7 @@ func TestARevertNeverOverridesANewerPush(t *testing.T) {
 		w.change("c.txt", "secret")
 		b := w.builder(Config{})
 		w.onExtend = func() {
-			w.git("-C", b.workspaces["web"].mirror.dir, "config", "core.hooksPath", "/dev/null")
+			w.git("-C", w.mirror(b).dir, "config", "core.hooksPath", "/dev/null")
 			w.git("reset", "--hard", culprit)
 			w.git("push", "--force", "origin", "main")
 		}
@@ -221,13 +221,13 @@ func TestCommitsOutsideThePathsAreIgnored(t *testing.T) {
 	w := newRevertWorld(t)
 	w.service.Source.Paths = []string{"web", "*.mod", "!**/*.md"}
 	b := w.builder(Config{})
-	space, release := b.workspace("web")
+	m, release := b.mirror(w.service.Source.Repository)
 	defer release()
 	var got []bool
 	for i, file := range []string{"first", "web/deep/main.go", "api/main.go", "web/deep/README.md", "go.mod", "api/go.mod"} {
 		os.MkdirAll(filepath.Join(w.repo, filepath.Dir(file)), 0o755)
 		w.change(file, fmt.Sprint(i))
-		if err := b.poll(t.Context(), &watcher{service: "web", source: w.service.Source}, space.mirror); err != nil {
+		if err := b.poll(t.Context(), &watcher{service: "web", source: w.service.Source}, m); err != nil {
 			t.Fatal(err)
 		}
 		got = append(got, w.line[i].Ignored)
@@ -264,6 +264,7 @@ func TestARevertIsPushedWithACredentialThatNoBuildCanRead(t *testing.T) {
 	}
 	// The file is in the one folder of the builder's that builds can see.
 	src.PushCredential = filepath.Join(data, "services", "web", "token")
+	w.buildAs(b, "web", job.Culprit.Commit) // That makes the folder.
 	os.WriteFile(src.PushCredential, []byte("s3cret\n"), 0o644)
 	if result := revert(); !strings.Contains(result.Refusal, "mode 0600") {
 		t.Errorf("with a credential that everybody can read: %v", result)
@@ -272,7 +273,7 @@ func TestARevertIsPushedWithACredentialThatNoBuildCanRead(t *testing.T) {
 	revert()
 	w.expectBranch("sound", job.Culprit.Commit)
 
-	spy := w.change("build", "set +e; (ls ..; env; cat ../token ../mirror.git/config ../mirror.git/hooks/* /proc/*/environ) > out 2>&1; true")
+	spy := w.change("build", "set +e; (ls ..; env; cat ../token ../../*/mirror.git/config ../../*/mirror.git/hooks/* /proc/*/environ) > out 2>&1; true")
 	if got := w.buildAs(b, "web", spy); strings.Contains(got, "s3cret") || !strings.Contains(got, "token: Permission denied") {
 		t.Errorf("a build saw:\n%s", got)
 	}
@@ -368,13 +369,13 @@ func TestARevertCountsOnlyIfItLeavesNothingOfTheChangeInTheServicesPaths(t *test
 			revert := w.commit("Revert\n\nThis reverts commit " + bad + ".\nThis reverts commit " + strings.Repeat("1", len(bad)) + ".")
 			w.git("push", "origin", "main")
 
-			space, release := w.builder(Config{}).workspace("web")
+			m, release := w.builder(Config{}).mirror(w.service.Source.Repository)
 			defer release()
-			tip, err := space.mirror.fetch(t.Context(), w.service.Source)
+			tip, err := m.fetch(t.Context(), w.service.Source)
 			if err != nil {
 				t.Fatal(err)
 			}
-			later, err := space.mirror.commitsAfter(t.Context(), w.job(bad), tip)
+			later, err := m.commitsAfter(t.Context(), w.job(bad), tip)
 			if counts := FindRevert(records(later), bad) == revert; err != nil || counts != c.counts {
 				t.Errorf("that it counts is %v, and the error is %v", counts, err)
 			}
@@ -444,13 +445,13 @@ func TestARevertOfPartOfAFileDoesNotCountAlthoughGitReportsAConflict(t *testing.
 func (w revertWorld) revertOf(id string) string {
 	w.t.Helper()
 	w.git("push", "origin", "main")
-	space, release := w.builder(Config{}).workspace("web")
+	m, release := w.builder(Config{}).mirror(w.service.Source.Repository)
 	defer release()
-	tip, err := space.mirror.fetch(w.t.Context(), w.service.Source)
+	tip, err := m.fetch(w.t.Context(), w.service.Source)
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	later, err := space.mirror.commitsAfter(w.t.Context(), w.job(id), tip)
+	later, err := m.commitsAfter(w.t.Context(), w.job(id), tip)
 	if err != nil {
 		w.t.Fatal(err)
 	}

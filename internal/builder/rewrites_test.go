@@ -20,10 +20,10 @@ func (w revertWorld) replica() string {
 // pollAt has a builder poll once, with another repository answering for the service's.
 func (w revertWorld) pollAt(repository string, b *builder, watching *watcher) error {
 	w.service.Source.Repository = repository
-	space, release := b.workspace("web")
+	m, release := b.mirror(w.service.Source.Repository)
 	defer release()
 	watching.service, watching.source = "web", w.service.Source
-	return b.poll(w.t.Context(), watching, space.mirror)
+	return b.poll(w.t.Context(), watching, m)
 }
 
 // expectWait has a builder poll twice, and fails unless the repository's tip is then waiting, with the head as it was.

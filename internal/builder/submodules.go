@@ -39,7 +39,7 @@ func (a attempt) fetchSubmodule(ctx context.Context, parent workTree, sub submod
 	if err != nil {
 		return a.notFetched(ctx, what, err)
 	}
-	m := a.space.submoduleMirror(from.address)
+	m := a.tree.mirror.submoduleMirror(from.address)
 	tree := workTree{checkout{filepath.Join(parent.dir, sub.path), m, parent.account}, from, sub.object, path + "/", parent.depth + 1}
 	if err = m.obtainFrom(ctx, from, sub.object); err != nil {
 		return a.notFetched(ctx, what, err)
@@ -87,11 +87,11 @@ func (m *mirror) settingsIn(ctx context.Context, commit, file string) map[string
 	return settings
 }
 
-// submoduleMirror returns the mirror of the repository at an address. It may not exist yet.
-func (w *workspace) submoduleMirror(address string) *mirror {
-	dir := filepath.Join(w.dir, "submodules", fmt.Sprintf("%.16x.git", sha256.Sum256([]byte(address))))
-	m, _ := w.submodules.LoadOrStore(dir, &mirror{dir: dir})
-	return m.(*mirror)
+// submoduleMirror returns the mirror of a repository that this one names as a submodule. It may not exist yet.
+func (m *mirror) submoduleMirror(address string) *mirror {
+	dir := filepath.Join(m.folder(), "submodules", fmt.Sprintf("%.16x.git", sha256.Sum256([]byte(address))))
+	sub, _ := m.submodules.LoadOrStore(dir, &mirror{dir: dir})
+	return sub.(*mirror)
 }
 
 // obtainFrom fetches a submodule's commit unless it is here. Most servers give out only what some branch or tag has.

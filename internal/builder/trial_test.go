@@ -195,9 +195,9 @@ func TestOnlyOldRefsOfFleetwavesOwnAreRemoved(t *testing.T) {
 		w.git("-C", w.origin, "update-ref", ref, "main")
 	}
 	b := w.builder(Config{})
-	space, release := b.workspace("web")
+	m, release := b.mirror(w.service.Source.Repository)
 	defer release()
-	if err := b.removeOldRefs(t.Context(), space.mirror, w.service.Source); err != nil {
+	if err := b.removeOldRefs(t.Context(), m, w.service.Source); err != nil {
 		t.Fatal(err)
 	}
 	if got := strings.Fields(w.git("-C", w.origin, "for-each-ref", "--format=%(refname)")); !slices.Equal(got, kept) {

@@ -98,8 +98,9 @@ func (u *buildUsers) uidOf(dir string) uint32 {
 	return stat.Gid
 }
 
-// admit makes a workspace ready for the builds of its service, and returns their account.
-func (u *buildUsers) admit(dir string) (account, error) {
+// admit makes a workspace ready for the builds of its service, and returns their account. That may also read some other folders,
+// which must have been admitted before.
+func (u *buildUsers) admit(dir string, readable ...string) (account, error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	uid := u.uidOf(dir)
@@ -112,7 +113,7 @@ func (u *buildUsers) admit(dir string) (account, error) {
 			return account{}, err
 		}
 	}
-	a := u.account(uid, dir)
+	a := u.account(uid, dir, readable...)
 	return a, errors.Join(os.Chmod(dir, 0o750), a.mkdir(homeIn(dir)))
 }
 
@@ -141,28 +142,35 @@ func homeIn(workspace string) string { return filepath.Join(workspace, "home") }
 
 // account returns the account of a build user. It has none of the builder's environment, which may hold credentials for
 // git.
-func (u *buildUsers) account(uid uint32, workspace string) account {
+func (u *buildUsers) account(uid uint32, workspace string, readable ...string) account {
+	groups := []uint32{uid}
+	for _, dir := range readable {
+		if group := u.uidOf(dir); group != 0 {
+			groups = append(groups, group)
+		}
+	}
+	folders := append([]string{workspace}, readable...)
 	return account{
-		credential: &syscall.Credential{Uid: uid, Gid: u.group, Groups: []uint32{uid}},
+		credential: &syscall.Credential{Uid: uid, Gid: u.group, Groups: groups},
 		env: []string{
 			"HOME=" + homeIn(workspace), "USER=" + u.name, "LOGNAME=" + u.name, "PATH=" + os.Getenv("PATH"), "LANG=C.UTF-8",
 		},
-		launch: u.launcher(workspace, sandbox.NoNetwork), launchOnline: u.launcher(workspace, sandbox.OwnNetwork),
+		launch: u.launcher(folders, sandbox.NoNetwork), launchOnline: u.launcher(folders, sandbox.OwnNetwork),
 	}
 }
 
-func (u *buildUsers) launcher(workspace string, network sandbox.Network) launcher {
+func (u *buildUsers) launcher(folders []string, network sandbox.Network) launcher {
 	if !u.networks {
 		network = sandbox.SharedNetwork
 	}
 	return func(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error {
-		return u.launch(ctx, workspace, network, c, stdout, stderr)
+		return u.launch(ctx, folders, network, c, stdout, stderr)
 	}
 }
 
 // launch runs a command with a temporary folder that lasts as long as it does. The folder is new each time because the
-// sandbox may have to make mount points in it, as root.
-func (u *buildUsers) launch(ctx context.Context, workspace string, network sandbox.Network, c sandbox.Command, stdout, stderr io.Writer) error {
+// sandbox may have to make mount points in it, as root. The command needs some folders, of which its workspace is the first.
+func (u *buildUsers) launch(ctx context.Context, folders []string, network sandbox.Network, c sandbox.Command, stdout, stderr io.Writer) error {
 	tmp, err := os.MkdirTemp(u.temporary, "")
 	if err != nil {
 		return err
@@ -180,7 +188,7 @@ func (u *buildUsers) launch(ctx context.Context, workspace string, network sandb
 	passwd := tmp + ".passwd"
 	defer os.Remove(passwd)
 	others, _ := os.ReadFile("/etc/passwd")
-	entries := fmt.Appendf(nil, "%s:x:%d:%d::%s:/bin/sh\n%s", u.name, c.User.Uid, c.User.Gid, homeIn(workspace), others)
+	entries := fmt.Appendf(nil, "%s:x:%d:%d::%s:/bin/sh\n%s", u.name, c.User.Uid, c.User.Gid, homeIn(folders[0]), others)
 	if err := errors.Join(os.WriteFile(passwd, entries, 0o644), os.Chmod(passwd, 0o644)); err != nil {
 		return err
 	}
@@ -188,19 +196,25 @@ func (u *buildUsers) launch(ctx context.Context, workspace string, network sandb
 		{Source: tmp, Target: "/tmp"}, {Source: tmp, Target: "/var/tmp"},
 		{Target: "/dev/shm"}, {Target: "/dev/mqueue"}, {Target: "/run/lock"},
 		{Source: passwd, Target: "/etc/passwd"},
-		{Source: workspace, Target: workspace, Create: true}, // The workspace may lie under one of the folders that are replaced above.
 	}}
+	for _, dir := range folders { // They may lie under one of those that are replaced above.
+		c.Namespaces.Mounts = append(c.Namespaces.Mounts, sandbox.Mount{Source: dir, Target: dir, Create: true})
+	}
 	return c.Run(ctx, nil, stdout, stderr)
 }
 
-// account returns the account for the builds in a workspace.
-func (b *builder) account(space *workspace) (account, error) {
-	if b.users != nil {
-		return b.users.admit(space.dir)
+// account returns the account for the commands in a service's or a repository's folder, which may read a mirror.
+func (b *builder) account(dir string, m *mirror) (account, error) {
+	if b.users == nil {
+		a := self()
+		a.launch = runSandboxed
+		return a, nil
 	}
-	a := self()
-	a.launch = runSandboxed
-	return a, nil
+	keeper, err := b.users.admit(m.folder())
+	if err != nil || dir == m.folder() {
+		return keeper, err
+	}
+	return b.users.admit(dir, m.folder())
 }
 
 // discardForeignWorkspaces removes the workspaces that were made with --build-user if it is now unset, and the reverse.

@@ -108,9 +108,8 @@ func TestARepositoryWithSHA256IsFollowedBuiltAndReverted(t *testing.T) {
 
 func TestAFetchThatHangsIsGivenUp(t *testing.T) {
 	w := newRevertWorld(t)
-	space, release := w.builder(Config{}).workspace("web")
+	m, release := w.builder(Config{}).mirror(w.service.Source.Repository)
 	defer release()
-	m := space.mirror
 	if _, err := m.fetch(t.Context(), w.service.Source); err != nil {
 		t.Fatal(err)
 	}
@@ -151,7 +150,7 @@ func TestAMirrorWithEmptyObjectsIsReplacedWhateverUsesIt(t *testing.T) {
 			b := w.builder(Config{})
 			commit := w.change("b.txt", "new")
 			w.outcome(b, commit)
-			object := filepath.Join(b.workspaces["web"].mirror.dir, "objects", commit[:2], commit[2:])
+			object := filepath.Join(w.mirror(b).dir, "objects", commit[:2], commit[2:])
 			if err := errors.Join(os.Remove(object), os.WriteFile(object, nil, 0o444)); err != nil {
 				t.Fatal(err)
 			}
@@ -190,16 +189,14 @@ func TestACommitThatCannotBeCheckedOutHasFailed(t *testing.T) {
 func TestABuildWhoseMirrorIsReplacedMeanwhileBlamesNobody(t *testing.T) {
 	w := newWorld(t)
 	b := w.builder(Config{})
-	space, release := b.workspace("web")
+	m, release := b.mirror(w.service.Source.Repository)
 	defer release()
 	began, replaced := filepath.Join(t.TempDir(), "began"), filepath.Join(t.TempDir(), "replaced")
 	commit := w.script(fmt.Sprintf("touch %s; until test -e %s; do sleep 0.05; done; git log -1 --format=format:sound > out", began, replaced))
 	outcome := make(chan string)
 	go func() { outcome <- w.outcome(b, commit) }()
 	w.until("the build", func() bool { _, err := os.Stat(began); return err == nil })
-	for range maxMirrorFailures {
-		space.mirror.noteFailure(t.Context(), w.service.Source, gitError{"fetch", errors.New("exit status 128"), ""})
-	}
+	m.discard(t.Context())
 	os.WriteFile(replaced, nil, 0o644)
 	if first, second := <-outcome, w.outcome(b, commit); !strings.HasPrefix(first, "let go") || second != "built: sound" {
 		t.Errorf("the build gave %q, and then %q", first, second)
