@@ -1,8 +1,10 @@
 package main
 
 import (
+	"log/slog"
 	"os"
 	"runtime/debug"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -11,8 +13,14 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/sim"
 )
 
-// simGCPercent trades time for memory: 120,000 hosts keep over 10 GB alive.
-const simGCPercent = 120
+// tuneGC trades memory for time, unless a fleet is large: 120,000 hosts keep over 10 GB alive.
+func tuneGC(all ...*scenario.Scenario) {
+	percent := 400
+	if slices.ContainsFunc(all, func(s *scenario.Scenario) bool { return len(s.Fleet.Hosts()) > 1000 }) {
+		percent = 120
+	}
+	debug.SetGCPercent(percent)
+}
 
 // addSeedFlag returns a function that reads a scenario, with the seed that the flag gives.
 func addSeedFlag(c *cobra.Command) (load func(path string) (*scenario.Scenario, error)) {
@@ -41,6 +49,7 @@ func simCommand() *cobra.Command {
 		"the same, for a build that differs little from the last (default: as --pieces, or up to 192 in a large run)")
 	c.Flags().IntVar(&res.RackHosts, "rack-hosts", 0,
 		"simulate at most `N` hosts of each rack, which can flatter (default: all, up to 160,000 in the fleet)")
+	trace := c.Flags().Bool("trace", false, "also log every job of a builder and every decision, with commits named by their positions")
 	c.MarkFlagRequired("out")
 	c.RunE = func(_ *cobra.Command, args []string) error {
 		s, err := load(args[0])
@@ -53,7 +62,10 @@ func simCommand() *cobra.Command {
 		if err := os.MkdirAll(out, 0o755); err != nil {
 			return err
 		}
-		debug.SetGCPercent(simGCPercent)
+		tuneGC(s)
+		if *trace {
+			logLevel.Set(slog.LevelDebug)
+		}
 		r, events, err := sim.Run(s, res, progress())
 		if err != nil {
 			return err

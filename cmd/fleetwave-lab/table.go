@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -24,7 +23,7 @@ func tableCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 	}
 	seeds := c.Flags().UintSlice("seeds", nil, "the seeds, each of which draws another day from each file")
-	out := c.Flags().String("out", "", "the `DIR` that gets a folder for each run, with its result.json and its log")
+	out := c.Flags().String("out", "", "the `DIR` that gets a folder for each run, with its result.json and its trace")
 	jobs := c.Flags().Uint("jobs", uint(runtime.GOMAXPROCS(0)), "how many runs to play at once")
 	c.MarkFlagRequired("seeds")
 	c.MarkFlagRequired("out")
@@ -39,7 +38,7 @@ func tableCommand() *cobra.Command {
 				all = append(all, s)
 			}
 		}
-		debug.SetGCPercent(simGCPercent)
+		tuneGC(all...)
 		days, results := make([]result.Day, len(all)), make([]*result.Result, len(all))
 		var runs errgroup.Group
 		runs.SetLimit(max(int(*jobs), 1))
@@ -74,12 +73,12 @@ func simulateInto(dir string, s *scenario.Scenario) (*result.Result, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
-	log, err := os.Create(filepath.Join(dir, "log"))
+	log, err := os.Create(filepath.Join(dir, "trace"))
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
-	r, _, err := sim.Run(s, sim.Resolution{}, slog.New(slog.NewTextHandler(log, nil)))
+	r, _, err := sim.Run(s, sim.Resolution{}, slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug})))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.Name, err)
 	}

@@ -34,7 +34,13 @@ func (b *builder) Build(job *world.Job) {
 	svc, done := b.w.service(job.Service), &api.FinishCommitRequest{}
 	b.forgetLastLife()
 	b.followBases(job)
-	job.OnEnd = func() { b.free(func(a *attempt) bool { return a.job == job }) }
+	b.traceJob(job, "begun")
+	job.OnEnd = func() {
+		if slices.ContainsFunc(b.attempts, func(a *attempt) bool { return a.job == job }) {
+			b.traceJob(job, "stopped")
+			b.free(func(a *attempt) bool { return a.job == job })
+		}
+	}
 	var own, control *side
 	checkOut := func() {
 		if job.Control != "" {

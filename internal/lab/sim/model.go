@@ -97,11 +97,10 @@ func (m model) Compare(request *rollout.Analysis) rollout.Finding {
 // recorder is a run's world.Observer. It records what people, programs and the programs' clients would have seen.
 type recorder struct{ w *run }
 
-func (recorder) Elected(*world.Term, int)             {}
-func (recorder) Proposed(*world.Term, *api.Command)   {}
-func (recorder) Committed(*api.Command, state.Result) {}
-func (recorder) GoalPublished(*api.Goal)              {}
-func (recorder) EndingShown(*api.Rollout)             {}
+func (recorder) Elected(*world.Term, int)           {}
+func (recorder) Proposed(*world.Term, *api.Command) {}
+func (recorder) GoalPublished(*api.Goal)            {}
+func (recorder) EndingShown(*api.Rollout)           {}
 
 func (recorder) AgentStarting(*world.Host) hostdriver.Tracer     { return nil }
 func (recorder) Ordered(*world.Supervisor, *api.SupervisorOrder) {}

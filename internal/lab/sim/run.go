@@ -91,7 +91,7 @@ func newRun(s *scenario.Scenario, res Resolution, log *slog.Logger) *run {
 	w.Split(max(window, ms), res.Lag)
 	w.world = world.New(world.Config{
 		Model: model{w}, Observer: recorder{w}, Clock: w.Clock, Random: w.Rand("elections"),
-		StepEvery: rollout.StepEvery, PlansSwarm: true, AgentLog: slog.New(slog.DiscardHandler),
+		StepEvery: max(rollout.StepEvery, grain(s)), StepGap: grain(s) / 2, PlansSwarm: true, AgentLog: slog.New(slog.DiscardHandler),
 	})
 	w.swarm = swarmsim.New(w.Clock, &s.Fleet)
 	w.swarm.OnWhole = func(m *swarmsim.Machine, b *swarmsim.Build) { w.machines[m.Node.Name].gained(w.builds[b.ID]) }
