@@ -2183,6 +2183,8 @@ type Source struct {
 	Platform string `protobuf:"bytes,660,opt,name=platform,proto3" json:"platform,omitempty"`
 	// Builders fetch no tags, and checkouts have none.
 	WithoutTags bool `protobuf:"varint,661,opt,name=without_tags,json=withoutTags,proto3" json:"without_tags,omitempty"`
+	// A checkout is an ordinary folder of the builder's, and no mount that only its build sees.
+	PlainCheckout bool `protobuf:"varint,9500,opt,name=plain_checkout,json=plainCheckout,proto3" json:"plain_checkout,omitempty"`
 	// Absent unless commits are to get statuses.
 	Forge *Forge `protobuf:"bytes,250,opt,name=forge,proto3" json:"forge,omitempty"`
 	// Trains may leave out a commit that has lost a round, although on_culprit is not revert, which always allows that.
@@ -2314,6 +2316,13 @@ func (x *Source) GetPlatform() string {
 func (x *Source) GetWithoutTags() bool {
 	if x != nil {
 		return x.WithoutTags
+	}
+	return false
+}
+
+func (x *Source) GetPlainCheckout() bool {
+	if x != nil {
+		return x.PlainCheckout
 	}
 	return false
 }
@@ -7532,7 +7541,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\vfrom_minute\x18\x02 \x01(\rR\n" +
 	"fromMinute\x12\x1b\n" +
 	"\tto_minute\x18\x03 \x01(\rR\btoMinute\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\x86\a\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xae\a\n" +
 	"\x06Source\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -7549,7 +7558,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0fpush_credential\x18\x16 \x01(\tR\x0epushCredential\x12\x14\n" +
 	"\x05paths\x18\x17 \x03(\tR\x05paths\x12\x1b\n" +
 	"\bplatform\x18\x94\x05 \x01(\tR\bplatform\x12\"\n" +
-	"\fwithout_tags\x18\x95\x05 \x01(\bR\vwithoutTags\x12*\n" +
+	"\fwithout_tags\x18\x95\x05 \x01(\bR\vwithoutTags\x12&\n" +
+	"\x0eplain_checkout\x18\x9cJ \x01(\bR\rplainCheckout\x12*\n" +
 	"\x05forge\x18\xfa\x01 \x01(\v2\x13.fleetwave.v1.ForgeR\x05forge\x12\x13\n" +
 	"\x04hold\x18\x88\x04 \x01(\bR\x04hold\x12,\n" +
 	"\x0frevert_after_ms\x18\x89\x04 \x01(\x03H\x00R\rrevertAfterMs\x88\x01\x01\x12\x1a\n" +

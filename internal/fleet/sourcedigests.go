@@ -21,6 +21,9 @@ func CommandsDigest(src *api.Source) string {
 	if src.GetLfs() == api.Source_EXTERNAL_FETCH {
 		texts = append(texts, "lfs")
 	}
+	if src.GetPlainCheckout() {
+		texts = append(texts, "plain_checkout")
+	}
 	return digestOfTexts(texts)
 }
 

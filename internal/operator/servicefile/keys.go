@@ -47,6 +47,8 @@ func sourceFields(s *api.Source) fields {
 		"platform": text(&s.Platform),
 		// Whether a checkout has the repository's tags, as of the builder's last fetch. Default: `true`.
 		"tags": func(v value) { s.WithoutTags = v.oneOf("true", "false") == "false" },
+		// Whether each build gets an ordinary folder, which a daemon such as Docker's can see. That costs a whole checkout. Default: `false`.
+		"plain_checkout": func(v value) { s.PlainCheckout = v.oneOf("true", "false") == "true" },
 		// `fetch` or `omit`. A commit that has a submodule is built only once this is stated.
 		"submodules": external(&s.Submodules),
 		// `fetch` or `omit` the files of Git LFS. A commit that has one is built only once this is stated. Builders need git-lfs to fetch.
