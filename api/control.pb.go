@@ -3361,7 +3361,9 @@ type GetCommitResponse struct {
 	// The hosts that run a build whose commits are not known, and which may have this one. They are not among live_hosts.
 	UnknownHosts uint32 `protobuf:"varint,8701,opt,name=unknown_hosts,json=unknownHosts,proto3" json:"unknown_hosts,omitempty"`
 	// If the release lacks earlier commits: the commit that was really built, as in Release.
-	BuiltFrom     string `protobuf:"bytes,8702,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
+	BuiltFrom string `protobuf:"bytes,8702,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
+	// Set while the commit is on its way, and its service has too few builders or canaries.
+	Shortage      *Shortage `protobuf:"bytes,9200,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3569,6 +3571,13 @@ func (x *GetCommitResponse) GetBuiltFrom() string {
 		return x.BuiltFrom
 	}
 	return ""
+}
+
+func (x *GetCommitResponse) GetShortage() *Shortage {
+	if x != nil {
+		return x.Shortage
+	}
+	return nil
 }
 
 type CommitInStage struct {
@@ -6178,8 +6187,10 @@ type ServiceStatus struct {
 	// Set if the stable build leaves commits out: those, and the commit that was really built, as in Release.
 	StableWithout   []string `protobuf:"bytes,8700,rep,name=stable_without,json=stableWithout,proto3" json:"stable_without,omitempty"`
 	StableBuiltFrom string   `protobuf:"bytes,8701,opt,name=stable_built_from,json=stableBuiltFrom,proto3" json:"stable_built_from,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set while builders or canaries are too few for the rate of its commits.
+	Shortage      *Shortage `protobuf:"bytes,9200,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceStatus) Reset() {
@@ -6532,6 +6543,13 @@ func (x *ServiceStatus) GetStableBuiltFrom() string {
 		return x.StableBuiltFrom
 	}
 	return ""
+}
+
+func (x *ServiceStatus) GetShortage() *Shortage {
+	if x != nil {
+		return x.Shortage
+	}
+	return nil
 }
 
 // Whether a service is up, whichever releases its hosts run. It is about the hosts that count, in every stage.
@@ -7183,6 +7201,109 @@ func (x *CanaryStatus) GetRunning() []*CanaryRun {
 	return nil
 }
 
+// What a service has too few of, by what has been measured in the last half hour.
+type Shortage struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CommitsPerHour uint32                 `protobuf:"varint,1,opt,name=commits_per_hour,json=commitsPerHour,proto3" json:"commits_per_hour,omitempty"`
+	BuildMs        int64                  `protobuf:"varint,2,opt,name=build_ms,json=buildMs,proto3" json:"build_ms,omitempty"`
+	CanaryRunMs    int64                  `protobuf:"varint,3,opt,name=canary_run_ms,json=canaryRunMs,proto3" json:"canary_run_ms,omitempty"`
+	// The builders that work for the whole fleet, and how many like them would do. The second is zero if they are enough.
+	Builders       uint32 `protobuf:"varint,4,opt,name=builders,proto3" json:"builders,omitempty"`
+	BuildersWanted uint32 `protobuf:"varint,5,opt,name=builders_wanted,json=buildersWanted,proto3" json:"builders_wanted,omitempty"`
+	// The service's groups of canaries that are alive, and how many groups and hosts would do. Those are zero if they are enough.
+	CanaryGroups       uint32 `protobuf:"varint,6,opt,name=canary_groups,json=canaryGroups,proto3" json:"canary_groups,omitempty"`
+	CanaryGroupsWanted uint32 `protobuf:"varint,7,opt,name=canary_groups_wanted,json=canaryGroupsWanted,proto3" json:"canary_groups_wanted,omitempty"`
+	CanaryHostsWanted  uint32 `protobuf:"varint,8,opt,name=canary_hosts_wanted,json=canaryHostsWanted,proto3" json:"canary_hosts_wanted,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Shortage) Reset() {
+	*x = Shortage{}
+	mi := &file_control_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shortage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shortage) ProtoMessage() {}
+
+func (x *Shortage) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
+func (*Shortage) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *Shortage) GetCommitsPerHour() uint32 {
+	if x != nil {
+		return x.CommitsPerHour
+	}
+	return 0
+}
+
+func (x *Shortage) GetBuildMs() int64 {
+	if x != nil {
+		return x.BuildMs
+	}
+	return 0
+}
+
+func (x *Shortage) GetCanaryRunMs() int64 {
+	if x != nil {
+		return x.CanaryRunMs
+	}
+	return 0
+}
+
+func (x *Shortage) GetBuilders() uint32 {
+	if x != nil {
+		return x.Builders
+	}
+	return 0
+}
+
+func (x *Shortage) GetBuildersWanted() uint32 {
+	if x != nil {
+		return x.BuildersWanted
+	}
+	return 0
+}
+
+func (x *Shortage) GetCanaryGroups() uint32 {
+	if x != nil {
+		return x.CanaryGroups
+	}
+	return 0
+}
+
+func (x *Shortage) GetCanaryGroupsWanted() uint32 {
+	if x != nil {
+		return x.CanaryGroupsWanted
+	}
+	return 0
+}
+
+func (x *Shortage) GetCanaryHostsWanted() uint32 {
+	if x != nil {
+		return x.CanaryHostsWanted
+	}
+	return 0
+}
+
 // The hosts that are not back from a rollback, although its deadline has passed. ListHosts has them all.
 type OverdueHosts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -7198,7 +7319,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7210,7 +7331,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7223,7 +7344,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -7270,7 +7391,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7282,7 +7403,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7295,7 +7416,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -7359,7 +7480,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7371,7 +7492,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7384,7 +7505,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -7425,7 +7546,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7437,7 +7558,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7450,7 +7571,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -7485,7 +7606,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7497,7 +7618,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7510,7 +7631,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Flow) GetBuild() string {
@@ -7575,7 +7696,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7587,7 +7708,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7600,7 +7721,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -7634,7 +7755,7 @@ type IntroduceRequest struct {
 
 func (x *IntroduceRequest) Reset() {
 	*x = IntroduceRequest{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7646,7 +7767,7 @@ func (x *IntroduceRequest) String() string {
 func (*IntroduceRequest) ProtoMessage() {}
 
 func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7659,7 +7780,7 @@ func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceRequest.ProtoReflect.Descriptor instead.
 func (*IntroduceRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *IntroduceRequest) GetCertificate() []byte {
@@ -7679,7 +7800,7 @@ type IntroduceResponse struct {
 
 func (x *IntroduceResponse) Reset() {
 	*x = IntroduceResponse{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7691,7 +7812,7 @@ func (x *IntroduceResponse) String() string {
 func (*IntroduceResponse) ProtoMessage() {}
 
 func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7704,7 +7825,7 @@ func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceResponse.ProtoReflect.Descriptor instead.
 func (*IntroduceResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *IntroduceResponse) GetOffRecord() []byte {
@@ -7724,7 +7845,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7736,7 +7857,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7749,7 +7870,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{92}
+	return file_control_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -7776,7 +7897,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7788,7 +7909,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7801,7 +7922,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{93}
+	return file_control_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -7847,7 +7968,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7859,7 +7980,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7872,7 +7993,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{94}
+	return file_control_proto_rawDescGZIP(), []int{95}
 }
 
 type GetRosterRequest struct {
@@ -7883,7 +8004,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7895,7 +8016,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7908,7 +8029,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{95}
+	return file_control_proto_rawDescGZIP(), []int{96}
 }
 
 type ObserveCommitsRequest struct {
@@ -7934,7 +8055,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7946,7 +8067,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7959,7 +8080,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{96}
+	return file_control_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -8045,7 +8166,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8057,7 +8178,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8070,7 +8191,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{97}
+	return file_control_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -8130,7 +8251,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8142,7 +8263,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8155,7 +8276,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{98}
+	return file_control_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Setback) GetCommit() string {
@@ -8210,7 +8331,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8222,7 +8343,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8235,7 +8356,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{99}
+	return file_control_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -8314,7 +8435,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8326,7 +8447,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8339,7 +8460,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{100}
+	return file_control_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Change) GetCommit() string {
@@ -8366,7 +8487,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8378,7 +8499,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8391,7 +8512,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{101}
+	return file_control_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -8433,7 +8554,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8445,7 +8566,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8458,7 +8579,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{102}
+	return file_control_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -8576,7 +8697,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[103]
+	mi := &file_control_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8588,7 +8709,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[103]
+	mi := &file_control_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8601,7 +8722,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{103}
+	return file_control_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -8680,7 +8801,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[104]
+	mi := &file_control_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8692,7 +8813,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[104]
+	mi := &file_control_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8705,7 +8826,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{104}
+	return file_control_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -8764,7 +8885,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[105]
+	mi := &file_control_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8776,7 +8897,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[105]
+	mi := &file_control_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8789,7 +8910,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{105}
+	return file_control_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -8843,7 +8964,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[106]
+	mi := &file_control_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8855,7 +8976,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[106]
+	mi := &file_control_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8868,7 +8989,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{106}
+	return file_control_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -9249,7 +9370,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xbe\a\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xf3\a\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
@@ -9283,7 +9404,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06reason\x18\xfcC \x01(\x0e2 .fleetwave.v1.CommitState.ReasonR\x06reason\x12$\n" +
 	"\runknown_hosts\x18\xfdC \x01(\rR\funknownHosts\x12\x1e\n" +
 	"\n" +
-	"built_from\x18\xfeC \x01(\tR\tbuiltFrom\"\x97\x01\n" +
+	"built_from\x18\xfeC \x01(\tR\tbuiltFrom\x123\n" +
+	"\bshortage\x18\xf0G \x01(\v2\x16.fleetwave.v1.ShortageR\bshortage\"\x97\x01\n" +
 	"\rCommitInStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +
@@ -9520,7 +9642,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x94\x0f\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xc9\x0f\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -9575,7 +9697,8 @@ const file_control_proto_rawDesc = "" +
 	"\x04held\x18\x88\x04 \x03(\v2\x14.fleetwave.v1.CommitR\x04held\x12\"\n" +
 	"\fheld_commits\x18\x89\x04 \x01(\rR\vheldCommits\x12&\n" +
 	"\x0estable_without\x18\xfcC \x03(\tR\rstableWithout\x12+\n" +
-	"\x11stable_built_from\x18\xfdC \x01(\tR\x0fstableBuiltFrom\"\xc9\x03\n" +
+	"\x11stable_built_from\x18\xfdC \x01(\tR\x0fstableBuiltFrom\x123\n" +
+	"\bshortage\x18\xf0G \x01(\v2\x16.fleetwave.v1.ShortageR\bshortage\"\xc9\x03\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -9635,7 +9758,16 @@ const file_control_proto_rawDesc = "" +
 	"\x06groups\x18\x02 \x01(\rR\x06groups\x12\x1f\n" +
 	"\vlive_groups\x18\x03 \x01(\rR\n" +
 	"liveGroups\x121\n" +
-	"\arunning\x18\x04 \x03(\v2\x17.fleetwave.v1.CanaryRunR\arunning\"\x88\x01\n" +
+	"\arunning\x18\x04 \x03(\v2\x17.fleetwave.v1.CanaryRunR\arunning\"\xbf\x02\n" +
+	"\bShortage\x12(\n" +
+	"\x10commits_per_hour\x18\x01 \x01(\rR\x0ecommitsPerHour\x12\x19\n" +
+	"\bbuild_ms\x18\x02 \x01(\x03R\abuildMs\x12\"\n" +
+	"\rcanary_run_ms\x18\x03 \x01(\x03R\vcanaryRunMs\x12\x1a\n" +
+	"\bbuilders\x18\x04 \x01(\rR\bbuilders\x12'\n" +
+	"\x0fbuilders_wanted\x18\x05 \x01(\rR\x0ebuildersWanted\x12#\n" +
+	"\rcanary_groups\x18\x06 \x01(\rR\fcanaryGroups\x120\n" +
+	"\x14canary_groups_wanted\x18\a \x01(\rR\x12canaryGroupsWanted\x12.\n" +
+	"\x13canary_hosts_wanted\x18\b \x01(\rR\x11canaryHostsWanted\"\x88\x01\n" +
 	"\fOverdueHosts\x12\x18\n" +
 	"\apresent\x18\x01 \x01(\rR\apresent\x12#\n" +
 	"\rpresent_names\x18\x02 \x03(\tR\fpresentNames\x12\x16\n" +
@@ -9889,7 +10021,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 119)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 120)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -9978,91 +10110,92 @@ var file_control_proto_goTypes = []any{
 	(*StageStatus)(nil),                 // 84: fleetwave.v1.StageStatus
 	(*GateStatus)(nil),                  // 85: fleetwave.v1.GateStatus
 	(*CanaryStatus)(nil),                // 86: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 87: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 88: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 89: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 90: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 91: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 92: fleetwave.v1.EnrolRequest
-	(*IntroduceRequest)(nil),            // 93: fleetwave.v1.IntroduceRequest
-	(*IntroduceResponse)(nil),           // 94: fleetwave.v1.IntroduceResponse
-	(*RenewRequest)(nil),                // 95: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 96: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 97: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 98: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 99: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 100: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 101: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 102: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 103: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 104: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 105: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 106: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 107: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 108: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 109: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 110: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 111: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 112: fleetwave.v1.DescribeResponse.StoresBehindEntry
-	nil,                                 // 113: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 114: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 115: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 116: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 117: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 118: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 119: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 120: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 121: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 122: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 123: fleetwave.v1.Stamp
-	(*Release)(nil),                     // 124: fleetwave.v1.Release
-	(*Selector)(nil),                    // 125: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 126: fleetwave.v1.Stage
-	(*Tree)(nil),                        // 127: fleetwave.v1.Tree
-	(*Signed)(nil),                      // 128: fleetwave.v1.Signed
-	(*Node)(nil),                        // 129: fleetwave.v1.Node
-	(*Policy)(nil),                      // 130: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 131: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 132: fleetwave.v1.Commit
-	(CommitState_Reason)(0),             // 133: fleetwave.v1.CommitState.Reason
-	(*CanaryRun)(nil),                   // 134: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 135: fleetwave.v1.Role
-	(*Limits)(nil),                      // 136: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 137: fleetwave.v1.Incident
-	(*Proposal)(nil),                    // 138: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 139: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 140: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 141: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 142: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 143: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 144: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 145: fleetwave.v1.ListProvidersResponse
+	(*Shortage)(nil),                    // 87: fleetwave.v1.Shortage
+	(*OverdueHosts)(nil),                // 88: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 89: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 90: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 91: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 92: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 93: fleetwave.v1.EnrolRequest
+	(*IntroduceRequest)(nil),            // 94: fleetwave.v1.IntroduceRequest
+	(*IntroduceResponse)(nil),           // 95: fleetwave.v1.IntroduceResponse
+	(*RenewRequest)(nil),                // 96: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 97: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 98: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 99: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 100: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 101: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 102: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 103: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 104: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 105: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 106: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 107: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 108: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 109: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 110: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 111: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 112: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 113: fleetwave.v1.DescribeResponse.StoresBehindEntry
+	nil,                                 // 114: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 115: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 116: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 117: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 118: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 119: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 120: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 121: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 122: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 123: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 124: fleetwave.v1.Stamp
+	(*Release)(nil),                     // 125: fleetwave.v1.Release
+	(*Selector)(nil),                    // 126: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 127: fleetwave.v1.Stage
+	(*Tree)(nil),                        // 128: fleetwave.v1.Tree
+	(*Signed)(nil),                      // 129: fleetwave.v1.Signed
+	(*Node)(nil),                        // 130: fleetwave.v1.Node
+	(*Policy)(nil),                      // 131: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 132: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 133: fleetwave.v1.Commit
+	(CommitState_Reason)(0),             // 134: fleetwave.v1.CommitState.Reason
+	(*CanaryRun)(nil),                   // 135: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 136: fleetwave.v1.Role
+	(*Limits)(nil),                      // 137: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 138: fleetwave.v1.Incident
+	(*Proposal)(nil),                    // 139: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 140: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 141: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 142: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 143: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 144: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 145: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 146: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	122, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	123, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	21,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	21,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	123, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	124, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	10,  // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	110, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	122, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	111, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	123, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	20,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	21,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	84,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	19,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	103, // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
-	124, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	125, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	124, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	124, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	124, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	126, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	104, // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
+	125, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	126, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	125, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	125, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	125, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	127, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	18,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	127, // 19: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
-	128, // 20: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	129, // 21: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	130, // 22: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	131, // 23: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	128, // 19: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
+	129, // 20: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	130, // 21: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	131, // 22: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	132, // 23: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	37,  // 24: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
 	40,  // 25: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
 	38,  // 26: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
@@ -10070,228 +10203,230 @@ var file_control_proto_depIdxs = []int32{
 	39,  // 28: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	36,  // 29: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
 	0,   // 30: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	132, // 31: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	133, // 31: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	42,  // 32: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	132, // 33: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	133, // 33: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	43,  // 34: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
 	83,  // 35: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
 	83,  // 36: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	133, // 37: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
-	132, // 38: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	48,  // 39: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	134, // 40: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	125, // 41: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	54,  // 42: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	129, // 43: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	55,  // 44: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,   // 45: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	111, // 46: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	135, // 47: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	125, // 48: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	136, // 49: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	64,  // 50: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	123, // 51: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	129, // 52: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	112, // 53: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	113, // 54: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	114, // 55: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	115, // 56: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	116, // 57: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	117, // 58: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	2,   // 59: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	129, // 60: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	128, // 61: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	79,  // 62: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	123, // 63: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	131, // 64: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	88,  // 65: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	89,  // 66: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	91,  // 67: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	21,  // 68: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	87,  // 69: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	86,  // 70: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	132, // 71: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	132, // 72: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	137, // 73: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	84,  // 74: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	80,  // 75: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	83,  // 76: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	83,  // 77: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	83,  // 78: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	83,  // 79: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	132, // 80: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	83,  // 81: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	83,  // 82: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	83,  // 83: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	82,  // 84: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	81,  // 85: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	83,  // 86: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	83,  // 87: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	83,  // 88: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	83,  // 89: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	83,  // 90: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	83,  // 91: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	85,  // 92: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	123, // 93: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	134, // 94: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	88,  // 95: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	91,  // 96: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	90,  // 97: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	88,  // 98: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	129, // 99: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	128, // 100: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	132, // 101: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	118, // 102: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	119, // 103: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	120, // 104: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	121, // 105: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	122, // 106: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	132, // 107: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	103, // 108: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	103, // 109: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	127, // 110: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	100, // 111: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	122, // 112: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	103, // 113: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	138, // 114: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	138, // 115: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	101, // 116: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	101, // 117: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 118: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	16,  // 119: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 120: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	22,  // 121: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	16,  // 122: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	16,  // 123: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	8,   // 124: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	11,  // 125: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	13,  // 126: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	24,  // 127: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	27,  // 128: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
-	29,  // 129: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	30,  // 130: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	31,  // 131: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	32,  // 132: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	34,  // 133: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
-	37,  // 134: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	39,  // 135: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	40,  // 136: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	38,  // 137: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	41,  // 138: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	47,  // 139: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	50,  // 140: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	46,  // 141: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	45,  // 142: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	45,  // 143: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	45,  // 144: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
-	44,  // 145: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	52,  // 146: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	56,  // 147: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	58,  // 148: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	57,  // 149: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	139, // 150: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	140, // 151: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	61,  // 152: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	60,  // 153: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
-	62,  // 154: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	6,   // 155: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	68,  // 156: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	70,  // 157: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
-	71,  // 158: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	69,  // 159: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	69,  // 160: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	73,  // 161: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
-	65,  // 162: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	67,  // 163: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	72,  // 164: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	74,  // 165: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	76,  // 166: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	77,  // 167: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	77,  // 168: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	92,  // 169: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	141, // 170: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	142, // 171: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	95,  // 172: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	98,  // 173: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	14,  // 174: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	97,  // 175: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	93,  // 176: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	99,  // 177: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	100, // 178: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	107, // 179: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	109, // 180: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	104, // 181: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	106, // 182: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 183: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 184: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	18,  // 185: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	23,  // 186: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 187: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 188: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	9,   // 189: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	12,  // 190: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 191: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	25,  // 192: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	28,  // 193: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
-	143, // 194: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	131, // 195: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	131, // 196: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	33,  // 197: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	35,  // 198: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	131, // 199: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 200: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	131, // 201: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	131, // 202: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	42,  // 203: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	49,  // 204: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	51,  // 205: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 206: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 207: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 208: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 209: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	3,   // 210: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	53,  // 211: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	129, // 212: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	59,  // 213: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 214: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 215: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	144, // 216: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 217: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	3,   // 218: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
-	63,  // 219: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	7,   // 220: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	3,   // 221: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	3,   // 222: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
-	72,  // 223: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 224: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 225: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	3,   // 226: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
-	66,  // 227: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 228: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	75,  // 229: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	18,  // 230: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 231: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	78,  // 232: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	78,  // 233: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	96,  // 234: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	145, // 235: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	96,  // 236: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	96,  // 237: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	128, // 238: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	15,  // 239: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 240: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	94,  // 241: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	3,   // 242: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	102, // 243: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	108, // 244: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 245: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	105, // 246: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 247: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	183, // [183:248] is the sub-list for method output_type
-	118, // [118:183] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	134, // 37: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
+	87,  // 38: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
+	133, // 39: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	48,  // 40: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	135, // 41: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	126, // 42: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	54,  // 43: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	130, // 44: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	55,  // 45: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 46: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	112, // 47: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	136, // 48: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	126, // 49: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	137, // 50: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	64,  // 51: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	124, // 52: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	130, // 53: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	113, // 54: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	114, // 55: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	115, // 56: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	116, // 57: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	117, // 58: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	118, // 59: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	2,   // 60: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	130, // 61: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	129, // 62: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	79,  // 63: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	124, // 64: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	132, // 65: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	89,  // 66: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	90,  // 67: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	92,  // 68: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	21,  // 69: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	88,  // 70: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	86,  // 71: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	133, // 72: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	133, // 73: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	138, // 74: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	84,  // 75: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	80,  // 76: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	83,  // 77: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	83,  // 78: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	83,  // 79: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	83,  // 80: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	133, // 81: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	87,  // 82: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
+	83,  // 83: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	83,  // 84: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	83,  // 85: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	82,  // 86: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	81,  // 87: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	83,  // 88: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	83,  // 89: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	83,  // 90: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	83,  // 91: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	83,  // 92: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	83,  // 93: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	85,  // 94: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	124, // 95: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	135, // 96: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	89,  // 97: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	92,  // 98: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	91,  // 99: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	89,  // 100: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	130, // 101: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	129, // 102: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	133, // 103: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	119, // 104: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	120, // 105: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	121, // 106: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	122, // 107: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	123, // 108: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	133, // 109: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	104, // 110: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	104, // 111: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	128, // 112: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	101, // 113: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	123, // 114: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	104, // 115: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	139, // 116: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	139, // 117: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	102, // 118: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	102, // 119: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 120: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	16,  // 121: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 122: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	22,  // 123: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	16,  // 124: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	16,  // 125: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	8,   // 126: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	11,  // 127: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	13,  // 128: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	24,  // 129: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	27,  // 130: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
+	29,  // 131: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	30,  // 132: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	31,  // 133: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	32,  // 134: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	34,  // 135: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
+	37,  // 136: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	39,  // 137: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	40,  // 138: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	38,  // 139: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	41,  // 140: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	47,  // 141: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	50,  // 142: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	46,  // 143: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	45,  // 144: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	45,  // 145: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	45,  // 146: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	44,  // 147: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	52,  // 148: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	56,  // 149: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	58,  // 150: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	57,  // 151: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	140, // 152: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	141, // 153: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	61,  // 154: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	60,  // 155: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
+	62,  // 156: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	6,   // 157: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	68,  // 158: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	70,  // 159: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
+	71,  // 160: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	69,  // 161: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	69,  // 162: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	73,  // 163: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
+	65,  // 164: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	67,  // 165: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	72,  // 166: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	74,  // 167: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	76,  // 168: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	77,  // 169: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	77,  // 170: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	93,  // 171: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	142, // 172: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	143, // 173: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	96,  // 174: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	99,  // 175: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	14,  // 176: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	98,  // 177: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	94,  // 178: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	100, // 179: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	101, // 180: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	108, // 181: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	110, // 182: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	105, // 183: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	107, // 184: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 185: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 186: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	18,  // 187: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	23,  // 188: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 189: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 190: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	9,   // 191: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	12,  // 192: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 193: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	25,  // 194: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	28,  // 195: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
+	144, // 196: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	132, // 197: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	132, // 198: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	33,  // 199: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	35,  // 200: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	132, // 201: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 202: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	132, // 203: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	132, // 204: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	42,  // 205: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	49,  // 206: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	51,  // 207: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 208: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 209: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 210: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 211: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	3,   // 212: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	53,  // 213: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	130, // 214: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	59,  // 215: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 216: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 217: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	145, // 218: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 219: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	3,   // 220: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
+	63,  // 221: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	7,   // 222: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	3,   // 223: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	3,   // 224: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
+	72,  // 225: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 226: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 227: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	3,   // 228: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
+	66,  // 229: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 230: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	75,  // 231: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	18,  // 232: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 233: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	78,  // 234: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	78,  // 235: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	97,  // 236: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	146, // 237: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	97,  // 238: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	97,  // 239: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	129, // 240: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	15,  // 241: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 242: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	95,  // 243: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	3,   // 244: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	103, // 245: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	109, // 246: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 247: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	106, // 248: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 249: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	185, // [185:250] is the sub-list for method output_type
+	120, // [120:185] is the sub-list for method input_type
+	120, // [120:120] is the sub-list for extension type_name
+	120, // [120:120] is the sub-list for extension extendee
+	0,   // [0:120] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -10317,7 +10452,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   119,
+			NumMessages:   120,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

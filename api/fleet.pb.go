@@ -3399,7 +3399,9 @@ type Canaries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hosts *Selector              `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// How many of them run one build together.
-	GroupSize     uint32 `protobuf:"varint,2,opt,name=group_size,json=groupSize,proto3" json:"group_size,omitempty"`
+	GroupSize uint32 `protobuf:"varint,2,opt,name=group_size,json=groupSize,proto3" json:"group_size,omitempty"`
+	// If set, Fleetwave chooses so many among the first stage's hosts that match. Otherwise all that match are canaries.
+	Share         *Amount `protobuf:"bytes,9200,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3446,6 +3448,13 @@ func (x *Canaries) GetGroupSize() uint32 {
 		return x.GroupSize
 	}
 	return 0
+}
+
+func (x *Canaries) GetShare() *Amount {
+	if x != nil {
+		return x.Share
+	}
+	return nil
 }
 
 // One bake of a release on canaries, which start its program afresh. It is not a rollout, and never makes a good release.
@@ -7705,11 +7714,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\apercent\x18\x02 \x01(\x01R\apercent\"Q\n" +
 	"\fIgnoreSilent\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12&\n" +
-	"\x03max\x18\x02 \x01(\v2\x14.fleetwave.v1.AmountR\x03max\"W\n" +
+	"\x03max\x18\x02 \x01(\v2\x14.fleetwave.v1.AmountR\x03max\"\x84\x01\n" +
 	"\bCanaries\x12,\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"group_size\x18\x02 \x01(\rR\tgroupSize\"\x8f\a\n" +
+	"group_size\x18\x02 \x01(\rR\tgroupSize\x12+\n" +
+	"\x05share\x18\xf0G \x01(\v2\x14.fleetwave.v1.AmountR\x05share\"\x8f\a\n" +
 	"\tCanaryRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -8374,104 +8384,105 @@ var file_fleet_proto_depIdxs = []int32{
 	43,  // 45: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
 	42,  // 46: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
 	39,  // 47: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	18,  // 48: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	18,  // 49: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	18,  // 50: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	9,   // 51: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	82,  // 52: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	83,  // 53: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
-	18,  // 54: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	18,  // 55: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	18,  // 56: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	18,  // 57: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	68,  // 58: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
-	10,  // 59: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
-	33,  // 60: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	11,  // 61: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
-	39,  // 62: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	54,  // 63: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	50,  // 64: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	50,  // 65: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	84,  // 66: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	51,  // 67: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	33,  // 68: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	46,  // 69: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	53,  // 70: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	41,  // 71: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	50,  // 72: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	50,  // 73: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	51,  // 74: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	55,  // 75: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	50,  // 76: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	50,  // 77: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	50,  // 78: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	50,  // 79: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	41,  // 80: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	18,  // 81: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	58,  // 82: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	59,  // 83: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	63,  // 84: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	18,  // 85: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	18,  // 86: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 87: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 88: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	18,  // 89: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	18,  // 90: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	62,  // 91: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	12,  // 92: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	18,  // 93: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	18,  // 94: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	57,  // 95: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	45,  // 96: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	67,  // 97: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	67,  // 98: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	60,  // 99: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	18,  // 100: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	18,  // 101: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	18,  // 102: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	65,  // 103: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	13,  // 104: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	18,  // 105: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	18,  // 106: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	18,  // 107: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	18,  // 108: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	64,  // 109: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	66,  // 110: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	67,  // 111: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	18,  // 112: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	45,  // 113: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	69,  // 114: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	71,  // 115: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	72,  // 116: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	66,  // 117: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	86,  // 118: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	18,  // 119: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	18,  // 120: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	18,  // 121: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	70,  // 122: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	70,  // 123: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	70,  // 124: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	85,  // 125: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	85,  // 126: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	18,  // 127: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	18,  // 128: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	18,  // 129: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	14,  // 130: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	15,  // 131: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	16,  // 132: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	18,  // 133: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 134: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	37,  // 135: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	34,  // 136: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	37,  // 137: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	40,  // 138: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	68,  // 139: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	9,   // 140: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	141, // [141:141] is the sub-list for method output_type
-	141, // [141:141] is the sub-list for method input_type
-	141, // [141:141] is the sub-list for extension type_name
-	141, // [141:141] is the sub-list for extension extendee
-	0,   // [0:141] is the sub-list for field type_name
+	42,  // 48: fleetwave.v1.Canaries.share:type_name -> fleetwave.v1.Amount
+	18,  // 49: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	18,  // 50: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	18,  // 51: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	9,   // 52: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	82,  // 53: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	83,  // 54: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	18,  // 55: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	18,  // 56: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	18,  // 57: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	18,  // 58: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	68,  // 59: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
+	10,  // 60: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
+	33,  // 61: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	11,  // 62: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
+	39,  // 63: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	54,  // 64: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	50,  // 65: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	50,  // 66: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	84,  // 67: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	51,  // 68: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	33,  // 69: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	46,  // 70: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	53,  // 71: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	41,  // 72: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	50,  // 73: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	50,  // 74: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	51,  // 75: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	55,  // 76: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	50,  // 77: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	50,  // 78: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	50,  // 79: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	50,  // 80: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	41,  // 81: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	18,  // 82: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	58,  // 83: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	59,  // 84: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	63,  // 85: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	18,  // 86: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	18,  // 87: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 88: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 89: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	18,  // 90: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	18,  // 91: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	62,  // 92: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	12,  // 93: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	18,  // 94: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	18,  // 95: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	57,  // 96: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	45,  // 97: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	67,  // 98: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	67,  // 99: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	60,  // 100: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	18,  // 101: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	18,  // 102: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	18,  // 103: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	65,  // 104: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	13,  // 105: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	18,  // 106: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	18,  // 107: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	18,  // 108: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	18,  // 109: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	64,  // 110: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	66,  // 111: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	67,  // 112: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	18,  // 113: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	45,  // 114: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	69,  // 115: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	71,  // 116: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	72,  // 117: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	66,  // 118: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	86,  // 119: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	18,  // 120: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	18,  // 121: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	18,  // 122: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	70,  // 123: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	70,  // 124: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	70,  // 125: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	85,  // 126: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	85,  // 127: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	18,  // 128: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	18,  // 129: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	18,  // 130: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	14,  // 131: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	15,  // 132: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	16,  // 133: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	18,  // 134: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 135: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	37,  // 136: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	34,  // 137: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	37,  // 138: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	40,  // 139: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	68,  // 140: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	9,   // 141: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	142, // [142:142] is the sub-list for method output_type
+	142, // [142:142] is the sub-list for method input_type
+	142, // [142:142] is the sub-list for extension type_name
+	142, // [142:142] is the sub-list for extension extendee
+	0,   // [0:142] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
