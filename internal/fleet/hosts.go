@@ -111,3 +111,20 @@ const MaxPossibleFixes = 4
 
 // MaxMerged is how many of the commits that one merge brings in are known by id. A list of that length may have been cut.
 const MaxMerged = 5000
+
+// EncodeIfAny is EncodeHosts, but returns nil for the empty set.
+func EncodeIfAny(hosts *roaring.Bitmap) []byte {
+	if hosts.IsEmpty() {
+		return nil
+	}
+	return EncodeHosts(hosts)
+}
+
+// Hosts decodes a set of hosts from the replicated state. The controllers have encoded it, so it is known to be well formed.
+func Hosts(encoded []byte) *roaring.Bitmap {
+	set, err := DecodeHosts(encoded)
+	if err != nil {
+		panic("replicated state: " + err.Error())
+	}
+	return set
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -25,7 +26,7 @@ func (c control) FinishUpgrade(ctx context.Context, req *api.FinishUpgradeReques
 			return nil, 0, nil
 		}
 		if left := t.leftToUpgrade(olderServers); len(left) > 0 {
-			return nil, 0, &state.Rejection{Kind: state.Conflict, Message: fmt.Sprintf("the upgrade to %s cannot be finished yet:\n  %s",
+			return nil, 0, &rejection.Error{Kind: rejection.Conflict, Message: fmt.Sprintf("the upgrade to %s cannot be finished yet:\n  %s",
 				fleet.ReleaseSeries, strings.Join(left, "\n  "))}
 		}
 		return nil, 0, nil

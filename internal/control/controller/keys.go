@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -56,7 +56,7 @@ func (c control) RetireKeys(ctx context.Context, req *api.KeysRequest) (*api.Don
 		// coming too early could never be retried with the same key.
 		_, err := readUnconfirmed(ctx, func(t *term) (*api.Done, uint64, error) {
 			if lost := t.leader.LostServices(); len(lost) > 0 {
-				return nil, 0, &state.Rejection{Kind: state.Conflict, Message: fmt.Sprintf("a restore has forgotten the service %s, "+
+				return nil, 0, &rejection.Error{Kind: rejection.Conflict, Message: fmt.Sprintf("a restore has forgotten the service %s, "+
 					"whose goal only the former keys have signed: apply its file, and run `fleetwave keep`", lost[0])}
 			}
 			return nil, 0, t.state.CheckRenewalsOver(t.machine.now())

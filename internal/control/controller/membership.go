@@ -16,7 +16,8 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/consensus"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/members"
+	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
@@ -39,7 +40,7 @@ type membership struct{ *controller }
 // An enrolment is a request that waits to be batched into the next log entry.
 type enrolment struct {
 	*api.Enrolment
-	done chan state.Enrolled
+	done chan members.Enrolled
 }
 
 func tokenHash(secret []byte) []byte {
@@ -56,7 +57,7 @@ func (membership) Enrol(ctx context.Context, req *api.EnrolRequest) (*api.Creden
 		return nil, wire.Refusal(connect.CodeInvalidArgument, err)
 	}
 	t := termOf(ctx)
-	e := &enrolment{&api.Enrolment{TokenHash: tokenHash(req.TokenSecret), Node: req.Node}, make(chan state.Enrolled, 1)}
+	e := &enrolment{&api.Enrolment{TokenHash: tokenHash(req.TokenSecret), Node: req.Node}, make(chan members.Enrolled, 1)}
 
 	// Anybody can call this, so check the request first: a stranger must not be able to fill the log with bad ones.
 	_, err := read(ctx, func(t *term) (*api.Node, uint64, error) {
@@ -103,9 +104,9 @@ func (t *term) keepEnrolling() {
 		for i, e := range batch {
 			switch {
 			case err != nil:
-				e.done <- state.Enrolled{Err: err}
+				e.done <- members.Enrolled{Err: err}
 			case result.Enrolled[i].Err != nil:
-				e.done <- state.Enrolled{Err: refusal(result.Enrolled[i].Err)}
+				e.done <- members.Enrolled{Err: refusal(result.Enrolled[i].Err)}
 			default:
 				e.done <- result.Enrolled[i]
 			}
@@ -121,7 +122,7 @@ func (m membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Cred
 	}
 	t, who := termOf(ctx), caller(ctx)
 	if who == nil || who.Session != nil {
-		return nil, refusal(&state.Rejection{Kind: state.Denied, Message: "only a node that has enrolled can renew"})
+		return nil, refusal(&rejection.Error{Kind: rejection.Denied, Message: "only a node that has enrolled can renew"})
 	}
 	// Take the authority before the check below. Otherwise the first rotation could come between the two, and an admin
 	// who is not on record would get a certificate under the new keys.
@@ -134,8 +135,8 @@ func (m membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Cred
 		case n == nil && who.Role == api.Role_ROLE_ADMIN && t.state.MemberList().Keys == nil:
 			return who, 0, nil
 		case n == nil || !bytes.Equal(n.PublicKey, who.PublicKey) || t.state.Revoked(n.PublicKey):
-			return nil, 0, &state.Rejection{
-				Kind: state.Denied, Message: "the fleet does not know this key as " + who.Name + "'s: enrol again",
+			return nil, 0, &rejection.Error{
+				Kind: rejection.Denied, Message: "the fleet does not know this key as " + who.Name + "'s: enrol again",
 			}
 		default:
 			return n, t.state.DecidedIndex(), nil
@@ -172,7 +173,7 @@ func (m membership) Introduce(ctx context.Context, req *api.IntroduceRequest) (*
 	}
 	return read(ctx, func(t *term) (*api.IntroduceResponse, uint64, error) {
 		if !bytes.Equal(t.state.Node(host.Name).GetPublicKey(), host.PublicKey) {
-			return nil, 0, &state.Rejection{Kind: state.Conflict, Message: "the fleet does not know this key as " + host.Name + "'s"}
+			return nil, 0, &rejection.Error{Kind: rejection.Conflict, Message: "the fleet does not know this key as " + host.Name + "'s"}
 		}
 		return &api.IntroduceResponse{}, t.state.DecidedIndex(), nil
 	})

@@ -22,20 +22,25 @@ import (
 
 // laterVersion words a freeze differently, and has one more migration. Some reasons for a freeze set off a bug in it.
 var laterVersion = mutation.Bug{Name: "later-version", Edits: []mutation.Edit{
-	{File: "internal/control/state/freeze.go", Old: `	s.record(by, "froze %s: %s", svc.Name(), reason)`, New: `
+	{File: "internal/control/state/state.go", Old: `	return svc.editTrack().Apply(cmd)`, New: `
+	rollout, err := svc.editTrack().Apply(cmd)
+	if err != nil || cmd.GetFreeze() == nil {
+		return rollout, err
+	}
 	svc.FrozenBecause += ", by the later rules"
-	switch reason {
+	switch cmd.GetFreeze().Reason {
 	case "panic":
 		panic("planted")
 	case "second ending":
 		svc.Latest().Ending = &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK}
 	case "barred build":
-		svc.Bars = append(svc.Bars, &api.Bar{Build: svc.Stable().Build, Made: s.data.Now})
+		svc.Bars = append(svc.Bars, &api.Bar{Build: svc.Stable().Build, Made: s.Now()})
 	case "falling epoch":
-		svc.Goal = fleet.ShallowCopy(svc.Goal)
-		svc.Goal.Stops = svc.stops() // Otherwise a sound goal would replace it.
+		svc.Goal = proto.CloneOf(svc.Goal)
+		svc.Goal.Stops = s.keeper(svc).Stops() // Otherwise a sound goal would replace it.
 		svc.Goal.Epoch--
-	}`},
+	}
+	return rollout, nil`},
 	{File: "internal/control/state/migrations.go", Old: "const leastVersion = 3", New: `const leastVersion = 3
 
 func init() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -27,7 +28,7 @@ func (t *term) checkStored(ctx context.Context, cmd *api.Command) error {
 		return len(b.Stores)+len(b.AbsentStores) > 0 || t.leader.InSomeStore(b.Id)
 	})
 	if errors.Is(err, errNotDurable) && missing != "" {
-		return &state.Rejection{Kind: state.Conflict, Message: fmt.Sprintf("no store is known to have build %s: ship its files", fleet.Short(missing))}
+		return &rejection.Error{Kind: rejection.Conflict, Message: fmt.Sprintf("no store is known to have build %s: ship its files", fleet.Short(missing))}
 	}
 	return err
 }
@@ -46,11 +47,11 @@ func (t *term) checkCopiesInReach(ctx context.Context, cmd *api.Command) error {
 		return only == nil && forgotten == ""
 	})
 	if errors.Is(err, errNotDurable) && forgotten != "" {
-		return &state.Rejection{Kind: state.Conflict, Message: fmt.Sprintf("%s may have the only builds of %s, which a restore has forgotten: "+
+		return &rejection.Error{Kind: rejection.Conflict, Message: fmt.Sprintf("%s may have the only builds of %s, which a restore has forgotten: "+
 			"start it and apply that service's file or, if its disk is gone, first run `fleetwave hosts revoke %[1]s`", name, forgotten)}
 	}
 	if errors.Is(err, errNotDurable) && only != nil {
-		return &state.Rejection{Kind: state.Conflict, Message: fmt.Sprintf(
+		return &rejection.Error{Kind: rejection.Conflict, Message: fmt.Sprintf(
 			"%s may have the only copy of build %s of %s, since no other store in reach has it: bring one back or, if a restore has forgotten that service, apply its file",
 			name, fleet.Short(only.Id), only.Service)}
 	}

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
@@ -154,4 +154,4 @@ func vouchedUntil(provider *api.Provider, account fleet.Account) (unixSeconds in
 	return 0, fmt.Errorf("the ID token was issued over %v ago: get a new one", every)
 }
 
-var errAccessChanged = &state.Rejection{Kind: state.Conflict, Message: "the fleet's access changed during the sign-in: try again"}
+var errAccessChanged = &rejection.Error{Kind: rejection.Conflict, Message: "the fleet's access changed during the sign-in: try again"}

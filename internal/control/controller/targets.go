@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/rights"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
@@ -35,7 +35,7 @@ func (control) FindTarget(ctx context.Context, req *api.FindTargetRequest) (*api
 	cmd.By = caller(ctx).GetName()
 	return read(ctx, func(t *term) (*api.FindTargetResponse, uint64, error) {
 		found, err := t.state.FindTarget(cmd, fleet.Millis(t.machine.now().FleetMs))
-		if err == nil && (found.KeyUsed || state.RollsBack(cmd)) {
+		if err == nil && (found.KeyUsed || track.RollsBack(cmd)) {
 			return found, 0, nil
 		}
 		if svc, absent := t.state.Service(cmd.Service); absent == nil {

@@ -17,7 +17,8 @@ type countingHistogram struct {
 func (h *countingHistogram) Observe(float64) { h.observations++ }
 
 func TestACommitThatShipsAfterLaterOnesIsTimedToo(t *testing.T) {
-	svc := &state.Service{ServiceRecord: &api.ServiceRecord{Commits: []*api.Commit{{Seq: 1}, {Seq: 2}}, ShippedSeq: 2}}
+	record := &api.ServiceRecord{Spec: &api.Service{Name: "app"}, Commits: []*api.Commit{{Seq: 1}, {Seq: 2}}, ShippedSeq: 2}
+	svc := state.Load(&api.Snapshot{Services: []*api.ServiceRecord{record}}).Services()[0]
 	n, timed := newTotals("app"), &countingHistogram{}
 	n.mergeToLive = timed
 	for i, id := range []string{"around it", "with it"} {

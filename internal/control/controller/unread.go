@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api/apiconnect"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/orders"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -29,7 +29,7 @@ func onceRead(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		ctx.Value(responseHeaderKey{}).(http.Header).Del(wire.FateHeader)
 		if _, isOrder := request.Any().(interface{ GetKey() string }); isOrder {
-			if err := state.CheckKnown(request.Any().(proto.Message)); err != nil {
+			if err := orders.CheckKnown(request.Any().(proto.Message)); err != nil {
 				return nil, wire.Refusal(connect.CodeInvalidArgument, fmt.Errorf("%w: upgrade the controllers first", err))
 			}
 		}

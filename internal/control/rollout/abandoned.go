@@ -8,6 +8,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -43,14 +44,14 @@ func (a *abandonment) observe(t *term, svc *state.Service) {
 		return
 	}
 	// Where the earlier release keeps failing too, the cause is an outage.
-	counted := t.state.CountedIn(svc, 0)
+	counted := svc.CountedIn(0)
 	failing = roaring.AndNot(roaring.And(failing, counted), reporting(api.Fact_KIND_KEEPS_FAILING, r.Previous.Rollout))
 	most := func(hosts *roaring.Bitmap) bool { return 2*int(hosts.AndCardinality(failing)) > count(counted) }
 	onStable := reporting(api.Fact_KIND_HEALTHY, svc.Stable().Id)
 	onAnother := roaring.AndNot(t.reports.hostsWithAny(svc.Name(), api.Fact_KIND_HEALTHY), onStable)
 	switch known := a.rollout == r.Id; {
 	case !known && most(reporting(api.Fact_KIND_GAVE_UP, r.Id)) && most(onAnother):
-		opened := state.OpenWave(r).Opened // The fleet's clock may have missed some idle time, if this controller has restarted.
+		opened := track.OpenWave(r).Opened // The fleet's clock may have missed some idle time, if this controller has restarted.
 		lastedMs := max(t.stamp.FleetMs-opened.FleetMs, t.stamp.WallUnixMs-opened.WallUnixMs)
 		*a = abandonment{rollout: r.Id, lasted: fleet.Millis(lastedMs), lastSeenOff: t.now()}
 	case !known || !most(failing):

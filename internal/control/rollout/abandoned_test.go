@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 )
 
 // newAbandonedRig returns a fleet that has given up on the commit "leak", and serves "sound". The builds of the leaky commits fail
@@ -80,7 +80,7 @@ func TestACommitThatFailsSoonerThanTheAbandonedBuildIsStillBarred(t *testing.T) 
 // The fleet's clock does not count the idle time before a restarted controller leads again.
 func TestANewLeaderWatchesACommitForAsLongAsTheAbandonedBuildLasted(t *testing.T) {
 	r := newAbandonedRig(t, []float64{10, 100}, "leak", "unrelated")
-	wave := state.OpenWave(r.Svc().Latest())
+	wave := track.OpenWave(r.Svc().Latest())
 	wave.Opened = &api.Stamp{FleetMs: r.Stamp().FleetMs, WallUnixMs: wave.Opened.WallUnixMs}
 	r.elect()
 	r.land("unrelated")

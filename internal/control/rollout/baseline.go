@@ -7,6 +7,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -63,7 +64,7 @@ func lastSwitch(svc *state.Service, stage uint32) (at time.Duration, back bool) 
 			if back {
 				return at, true
 			}
-			return fleet.Millis(cmp.Or(state.OpenWave(r).GetReached(), r.Ending.Ended).GetFleetMs()), false
+			return fleet.Millis(cmp.Or(track.OpenWave(r).GetReached(), r.Ending.Ended).GetFleetMs()), false
 		case len(r.Waves) > 0 || gaveWay || !fleet.TimedOut(r.Ending.Cause):
 			at, back = max(at, leftHostsAt(svc, r)), true
 		}
@@ -108,7 +109,7 @@ func hidesItsLookBack(q fleet.Query) bool { return q.Unreadable != "" && !q.Only
 // select its hosts cannot tell them from those that run the same build under new settings.
 func (p *progress) comparesWithThePast(i int) bool {
 	blind := p.Release.Build == p.Previous.GetBuild() && p.Policy.Comparisons[i].MaxRatio != nil && !p.comparisons[i].query.ByHosts
-	return blind || state.InLastWave(p.Rollout)
+	return blind || track.InLastWave(p.Rollout)
 }
 
 // cohortAtBaseline describes the healthy hosts as they were then. The wall clock that gave that time may have been another leader's, or
@@ -145,7 +146,7 @@ func (p *progress) hasFreshBaseline() bool {
 // operator may have thought so, or it was on every host without having passed there.
 func mayHaveLeftMark(r *api.Rollout) bool {
 	byJudgement := []api.Cause{api.Cause_CAUSE_VERDICT, api.Cause_CAUSE_OPERATOR, api.Cause_CAUSE_ABORTED}
-	return len(r.Waves) > 0 && (state.InLastWave(r) || r.Ending.WorseWithoutControl || slices.Contains(byJudgement, r.Ending.Cause))
+	return len(r.Waves) > 0 && (track.InLastWave(r) || r.Ending.WorseWithoutControl || slices.Contains(byJudgement, r.Ending.Cause))
 }
 
 // lookBack is how long a build may show in the comparisons after it has left the hosts. $window is about a bake.
@@ -176,8 +177,8 @@ func lackedBaseline(svc *state.Service, stage int) *api.Rollout {
 
 // timedOutInLastBake is how a rollout ends whose baseline has no data. The next must not have the same one.
 func timedOutInLastBake(r *api.Rollout) bool {
-	_, baking := state.BakedAt(r)
-	return fleet.TimedOut(r.Ending.GetCause()) && state.InLastWave(r) && baking
+	_, baking := track.BakedAt(r)
+	return fleet.TimedOut(r.Ending.GetCause()) && track.InLastWave(r) && baking
 }
 
 // pauseForBaseline holds every commit and every retry back after such a rollout. On a busy branch there would otherwise never be

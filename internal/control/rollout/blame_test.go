@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -22,7 +22,7 @@ func secondRollout(t *testing.T, hosts int, bake time.Duration) (*rig, *api.Roll
 }
 
 func (r *rig) awaitBake(of *api.Rollout) *host {
-	r.runUntil("the first bake", func() bool { return state.OpenWave(of).GetReached() != nil })
+	r.runUntil("the first bake", func() bool { return track.OpenWave(of).GetReached() != nil })
 	return r.exposed(of)[0]
 }
 
@@ -227,7 +227,7 @@ func TestHostsThatGaveUpEarlyDoNotCutShortTheSecondLooksOfOthers(t *testing.T) {
 				broken.AddRange(1, uint64(c.broken)+1)
 				for _, set := range aggregate.Facts {
 					if set.Fact.Subject == v2.Id && r.Time < began+due[set.Fact.Kind] {
-						set.Hosts = fleet.EncodeHosts(roaring.And(state.Hosts(set.Hosts), broken))
+						set.Hosts = fleet.EncodeHosts(roaring.And(fleet.Hosts(set.Hosts), broken))
 					}
 				}
 				cannotTell := &api.Fact{Kind: api.Fact_KIND_CANNOT_TELL, Subject: v2.Id}

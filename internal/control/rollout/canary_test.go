@@ -12,7 +12,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
-	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -84,7 +83,7 @@ func (r *rig) runsOf(id string) []*api.CanaryRun {
 func TestCanariesSpanTheRegionsAndAreOutOfTheCount(t *testing.T) {
 	r := newCanaryRig(t, 6, 3)
 	for _, g := range r.Svc().CanaryGroups {
-		if regions := r.RegionsOf(state.Hosts(g.Hosts)); len(regions) != 3 {
+		if regions := r.RegionsOf(fleet.Hosts(g.Hosts)); len(regions) != 3 {
 			t.Errorf("a group is only in %v", regions)
 		}
 	}

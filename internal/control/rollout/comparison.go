@@ -11,6 +11,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -187,8 +188,8 @@ func (p *progress) lookBackInWave(i int) time.Duration {
 // waveCountsFrom returns the time from which a good finding is about the open wave's bake, and about nothing before it. An operator's
 // promotion cuts that wait short too.
 func (p *progress) waveCountsFrom(i int) time.Duration {
-	bakeEnds, _ := state.BakedAt(p.Rollout)
-	wave := state.OpenWave(p.Rollout)
+	bakeEnds, _ := track.BakedAt(p.Rollout)
+	wave := track.OpenWave(p.Rollout)
 	if wave.PromotedBy != "" {
 		return bakeEnds
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 )
 
 // Machines that were copied from one host take turns on its connection, so its proof speaks for only one of them. Such a host is missing
@@ -27,7 +27,7 @@ func (p *progress) noteCopies() {
 
 // copiesPreventSuccess reports whether too few other hosts are left.
 func (p *progress) copiesPreventSuccess() bool {
-	return !p.copied.IsEmpty() && count(p.counted)-count(p.copied) < state.Needed(p.Rollout)
+	return !p.copied.IsEmpty() && count(p.counted)-count(p.copied) < track.Needed(p.Rollout)
 }
 
 func (p *progress) waitForCopies() decision {

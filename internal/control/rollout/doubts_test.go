@@ -59,7 +59,7 @@ func TestALaterStagesVerdictNeedsAMend(t *testing.T) {
 	r := newGateRig(t, &api.RolloutStage{SoakMs: 60_000})
 	r.bringToLastGate("bad")
 	r.crashes = func(h *host, build string) bool {
-		return build == r.Svc().CommitByID("bad").Build && r.HostsIn(r.Svc(), 2).Contains(h.Number)
+		return build == r.Svc().CommitByID("bad").Build && r.Svc().HostsIn(2).Contains(h.Number)
 	}
 	r.runUntil("the verdict", func() bool { return r.Svc().FrozenBecause != "" })
 	if r.Svc().CheckMended() == nil {

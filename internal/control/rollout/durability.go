@@ -6,6 +6,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -95,7 +96,7 @@ func (d *durability) mayPublish(svc *state.Service) bool {
 // stuckOnRollback reports whether the log is stuck, and this leader has yet to publish a rollback, or hosts have yet to follow one.
 func (d *durability) stuckOnRollback(svc *state.Service) bool {
 	s := d.service(svc.Name())
-	return d.stuck() && (svc.RollbackEpoch > s.permits.published.GetEpoch() || state.TakingTurnsBack(svc.Turns) || s.rollbacks.awaitsHosts())
+	return d.stuck() && (svc.RollbackEpoch > s.permits.published.GetEpoch() || track.TakingTurnsBack(svc.Turns) || s.rollbacks.awaitsHosts())
 }
 
 // knowsEveryRollout reports whether any later leader would know of all of a service's rollouts. No other is accepted until then.
@@ -137,9 +138,9 @@ func (d *durability) outOfTime(r *api.Rollout) bool {
 	// A term's first command charges lost time to the rollout. Until that is durable, only the part that has surely passed counts,
 	// since the next leader may not charge the rest.
 	if d.durableIndex < d.state.JumpedAt() {
-		return d.now() >= state.GiveUpAt(r)+max(0, fleet.Millis(r.LostMs)-d.cfg.SurelyBehind)
+		return d.now() >= track.GiveUpAt(r)+max(0, fleet.Millis(r.LostMs)-d.cfg.SurelyBehind)
 	}
-	return d.now() >= state.GiveUpAt(r)
+	return d.now() >= track.GiveUpAt(r)
 }
 
 // tickEvery is the longest that the log may now go without an entry.

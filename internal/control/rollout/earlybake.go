@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 )
 
 // A host's report stays fresh for some seconds, so reports cannot show that it lasted to the end of a bake. An early wave's hosts
@@ -18,7 +18,7 @@ type earlyBake struct {
 
 // proveEarlyBake reports whether enough hosts have proved that they were healthy throughout the bake that has ended. If not, it asks them.
 func (p *progress) proveEarlyBake(ended time.Duration, need int) (d decision, proven bool) {
-	if p.Policy.BakeMs == 0 || state.InLastWave(p.Rollout) || state.OpenWave(p.Rollout).PromotedBy != "" {
+	if p.Policy.BakeMs == 0 || track.InLastWave(p.Rollout) || track.OpenWave(p.Rollout).PromotedBy != "" {
 		return decision{}, true
 	}
 	if p.earlyBake.ended != ended {

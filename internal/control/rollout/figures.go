@@ -10,7 +10,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -135,7 +135,7 @@ func (p *progress) whyIncomparable() string {
 			continue
 		}
 		switch c, figure := p.comparisons[i], p.figure(i); {
-		case figure == nil && (state.InLastWave(p.Rollout) || p.comparesWithThePast(i)):
+		case figure == nil && (track.InLastWave(p.Rollout) || p.comparesWithThePast(i)):
 			return fmt.Sprintf("it began without a figure of the stable build for the comparison %s, and it is too late to take one", spec.Name)
 		case figure != nil && figure.Value == nil && c.oneSidedInARow >= badFindings:
 			return fmt.Sprintf("the comparison %s cannot be made: %s. If no series means zero, add `or vector(0)` to that part of the query; "+

@@ -14,6 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -377,7 +378,7 @@ func (h *history) checkRollout(svc *state.Service) {
 			h.T.Fatalf("the verdict took the stage from %s to %s", h.describe(r.Previous), h.describe(stable))
 		}
 	}
-	if svc.Running() != nil && h.Time > state.GiveUpAt(r)+8*time.Second {
+	if svc.Running() != nil && h.Time > track.GiveUpAt(r)+8*time.Second {
 		h.T.Fatalf("rollout %s has no ending", r.Id)
 	}
 }

@@ -154,7 +154,7 @@ func (w *world) until(d time.Duration) func() bool {
 	return func() bool { return w.Time < end }
 }
 
-func (w *world) isCanary(h *host) bool { return w.State.Canaries(w.Svc()).Contains(h.Number) }
+func (w *world) isCanary(h *host) bool { return w.Svc().Canaries().Contains(h.Number) }
 
 func (w *world) hold(id string) {
 	w.Must(&api.Command{By: "ann", Kind: &api.Command_HoldCommit{HoldCommit: &api.CommitOrder{Commit: id, Reason: "it is slow"}}})

@@ -17,7 +17,7 @@ func (s *service) keepHome(svc *state.Service) *api.Command {
 	if hosts.IsEmpty() {
 		return nil
 	}
-	if names := s.someNames(roaring.And(hosts, s.state.Members(svc))); len(names) > 0 {
+	if names := s.someNames(roaring.And(hosts, svc.Members())); len(names) > 0 {
 		return &api.Command{Kind: &api.Command_KeepHome{KeepHome: names[0]}}
 	}
 	return nil

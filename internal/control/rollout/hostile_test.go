@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -40,7 +40,7 @@ func TestOneRelaysWordRollsABuildBackAndDoesNotBarIt(t *testing.T) {
 				for _, set := range a.Facts {
 					if kind := set.Fact.Kind; set.Fact.Subject == of.Id &&
 						(kind == api.Fact_KIND_FAILED || kind == api.Fact_KIND_GAVE_UP || kind == api.Fact_KIND_FALLBACK_STARTS) {
-						set.Hosts = fleet.EncodeHosts(r.Counted(r.Svc()))
+						set.Hosts = fleet.EncodeHosts(r.Svc().Counted())
 					}
 				}
 			}
@@ -248,7 +248,7 @@ func TestNoMixtureOfFactsCrashesTheLeaderOrKeepsARolloutFromEnding(t *testing.T)
 		v2 := r.ship("v2")
 		var lies []*api.FactSet
 		r.lie = func(a *api.Aggregate) { a.Facts = append(a.Facts, lies...) }
-		for v2.Ending == nil && r.Time < state.GiveUpAt(v2)+fleet.PermitDrain+time.Second {
+		for v2.Ending == nil && r.Time < track.GiveUpAt(v2)+fleet.PermitDrain+time.Second {
 			h := r.hosts[random.IntN(len(r.hosts))]
 			if random.IntN(40) == 0 {
 				r.Do(exclude(h))
@@ -278,7 +278,7 @@ func TestARolloutGoesOnWhenItsOnlyFailedHostIsExcluded(t *testing.T) {
 	r.ending(v1)
 	r.hosts[1].slow = true
 	v2 := r.ship("v2")
-	r.runUntil("a bake", func() bool { return state.OpenWave(v2).GetReached() != nil })
+	r.runUntil("a bake", func() bool { return track.OpenWave(v2).GetReached() != nil })
 	r.hosts[0].fail(v2.Release)
 	r.hosts[1].serving = nil
 	r.lie = func(a *api.Aggregate) { // The other host serves the stable release, and fails its checks.

@@ -605,7 +605,7 @@ func TestSecondThoughtsOnHostsThatHaveOftenFailed(t *testing.T) {
 	r.lie = func(a *api.Aggregate) {
 		a.Facts = append(a.Facts, &api.FactSet{
 			Fact:  &api.Fact{Kind: api.Fact_KIND_FAILURES, Subject: stable, Count: fleet.MaxFailuresReported},
-			Hosts: fleet.EncodeHosts(r.Members(r.Svc())),
+			Hosts: fleet.EncodeHosts(r.Svc().Members()),
 		})
 	}
 	wantAnIncidentAfterAVerdict(t, r)

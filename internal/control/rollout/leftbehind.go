@@ -57,7 +57,7 @@ func (s *service) nameOldRelease(svc *state.Service) *api.Command {
 		*l = leftBehind{periodEnds: s.now() + leftBehindPeriod, heardFor: map[string]*roaring.Bitmap{}, once: roaring.New(), twice: roaring.New()}
 	}
 	for stage := range svc.Stages {
-		heardOn := l.heardAmong(s.state.HostsIn(svc, stage))
+		heardOn := l.heardAmong(svc.HostsIn(stage))
 		if r := svc.NameableIn(stage, s.reports.subjectsAmong(heardOn, svc.Name(), api.Fact_KIND_LEFT_BEHIND), s.now()); r != nil {
 			l.hear(r.Id, roaring.And(heardOn(r.Id), s.reports.hosts(svc.Name(), api.Fact_KIND_LEFT_BEHIND, r.Id)))
 			return &api.Command{Kind: &api.Command_NameOldRelease{NameOldRelease: &api.NameOldRelease{Stage: uint32(stage), Release: r.Id}}}

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -68,7 +68,7 @@ func (p *progress) awaitsCheckAlone(c *limitCheck) bool {
 
 func (p *progress) awaitsCheckBeside(c *limitCheck) bool {
 	ofNew := p.comparisons[c.index]
-	return ofNew.badInARow > 0 && !state.InLastWave(p.Rollout) && (c.beside.answered == nil || c.beside.answered.asked < ofNew.answered.asked)
+	return ofNew.badInARow > 0 && !track.InLastWave(p.Rollout) && (c.beside.answered == nil || c.beside.answered.asked < ofNew.answered.asked)
 }
 
 // checkedComparison is failedComparison, once the old hosts have been asked too.

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
 )
@@ -26,7 +26,7 @@ type controlHistory struct{ watched, wasWorse, wasWellAlone bool }
 
 func (p *progress) watchControl() {
 	c, seen := &p.control, p.traffic.watch
-	c.watched = c.watched || !state.InLastWave(p.Rollout) && seen.ControlRequests > 0
+	c.watched = c.watched || !track.InLastWave(p.Rollout) && seen.ControlRequests > 0
 	c.wasWorse = c.wasWorse || seen.ControlIsWorse || seen.ControlFails
 	if p.watchesStableAlone() {
 		c.wasWellAlone = !c.wasWorse && seen.ControlRequests >= traffic.MinPast
@@ -76,7 +76,7 @@ func (p *progress) shouldWatchStableAlone() bool {
 }
 
 func (p *progress) watchesStableAlone() bool {
-	return len(p.Waves) == 1 && !state.InLastWave(p.Rollout) && p.assigned.IsEmpty() && state.Hosts(p.svc.WaveHosts).IsEmpty()
+	return len(p.Waves) == 1 && !track.InLastWave(p.Rollout) && p.assigned.IsEmpty() && fleet.Hosts(p.svc.WaveHosts).IsEmpty()
 }
 
 // fillFirstWave gives the first wave its hosts, once the stable release has been watched for long enough.
@@ -89,7 +89,7 @@ func (p *progress) fillFirstWave() decision {
 	if p.now() < until {
 		return decision{wait: waitf("the traffic of the stable build to show whether there is an outage").until(until)}
 	}
-	if hosts := p.chooseWaveHosts(state.WaveSize(p.Rollout, 0)); !hosts.IsEmpty() {
+	if hosts := p.chooseWaveHosts(track.WaveSize(p.Rollout, 0)); !hosts.IsEmpty() {
 		return decision{command: p.openWaveCommand(0, hosts)}
 	}
 	return decision{wait: waitf("the build to reach the hosts of wave 1")}

@@ -49,7 +49,7 @@ func (t *rollbackTracker) update(svc *state.Service) {
 	for _, recall := range svc.Recalls {
 		hosts := previous[keyOf(recall)]
 		if hosts == nil {
-			hosts = &unreturnedHosts{all: state.Hosts(recall.Hosts)}
+			hosts = &unreturnedHosts{all: fleet.Hosts(recall.Hosts)}
 		}
 		t.updateRecall(svc, recall, hosts, offGoal)
 		t.byRecall[keyOf(recall)] = hosts
@@ -67,7 +67,7 @@ func (t *rollbackTracker) updateRecall(svc *state.Service, recall *api.Recall, h
 	if hosts.all.IsEmpty() {
 		return
 	}
-	stillServing := roaring.And(t.state.Members(svc), t.reports.hosts(svc.Name(), api.Fact_KIND_SERVES, recall.Release))
+	stillServing := roaring.And(svc.Members(), t.reports.hosts(svc.Name(), api.Fact_KIND_SERVES, recall.Release))
 	stillServing.AndNot(t.mayServeAgain(svc, recall))
 	before := count(hosts.all)
 	hosts.all.And(roaring.Or(offGoal, stillServing))
@@ -82,7 +82,7 @@ func (t *rollbackTracker) updateRecall(svc *state.Service, recall *api.Recall, h
 	// excluded, or when a later success has named it as missing.
 	hosts.overdue = roaring.And(hosts.all, stillServing)
 	if !recall.Superseded {
-		hosts.overdue.Or(roaring.And(hosts.all, t.state.Counted(svc)))
+		hosts.overdue.Or(roaring.And(hosts.all, svc.Counted()))
 	}
 }
 
@@ -93,7 +93,7 @@ func (t *rollbackTracker) recordReturns(svc *state.Service) *api.Command {
 		if hosts == nil || !hosts.unrecorded {
 			continue
 		}
-		if hosts.unrecorded = !roaring.AndNot(state.Hosts(recall.Hosts), hosts.all).IsEmpty(); hosts.unrecorded {
+		if hosts.unrecorded = !roaring.AndNot(fleet.Hosts(recall.Hosts), hosts.all).IsEmpty(); hosts.unrecorded {
 			left := &api.Recall{Rollout: recall.Rollout, Release: recall.Release, Hosts: fleet.EncodeHosts(hosts.all)}
 			return &api.Command{Kind: &api.Command_NarrowRecall{NarrowRecall: left}}
 		}
@@ -141,7 +141,7 @@ func (t *term) mayServeAgain(svc *state.Service, recall *api.Recall) *roaring.Bi
 	for stage := range svc.Stages {
 		rollingOut := running.GetRelease().GetId() == recall.Release && int(running.GetStageIndex()) == stage
 		if rollingOut || svc.StableIn(stage).GetId() == recall.Release {
-			hosts.Or(t.state.HostsIn(svc, stage))
+			hosts.Or(svc.HostsIn(stage))
 		}
 	}
 	return hosts
@@ -153,9 +153,9 @@ func (t *term) owingReturn(svc *state.Service, recall *api.Recall) *roaring.Bitm
 	if followed := t.service(svc.Name()).rollbacks.byRecall[keyOf(recall)]; followed != nil {
 		hosts = followed.all.Clone()
 	} else {
-		hosts = state.Hosts(recall.Hosts)
+		hosts = fleet.Hosts(recall.Hosts)
 	}
-	if hosts.And(t.state.Members(svc)); !hosts.IsEmpty() {
+	if hosts.And(svc.Members()); !hosts.IsEmpty() {
 		hosts.AndNot(t.mayServeAgain(svc, recall))
 	}
 	return hosts

@@ -10,6 +10,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 )
 
 // inLastBake returns a rollout that is in its last bake, on top of a success.
@@ -74,7 +75,7 @@ func TestAnEndingThatWasShownStaysWhateverIsLost(t *testing.T) {
 				r.cannotMakeDurable = true
 				underIntent := r.intentOpen
 				for index := r.Index(); !shown(); r.step() {
-					if r.Time > state.GiveUpAt(v2)+time.Second {
+					if r.Time > track.GiveUpAt(v2)+time.Second {
 						t.Fatal("no ending is shown at the deadline")
 					}
 					if r.Index() > index { // An absent controller may have any of these logs.
@@ -164,7 +165,7 @@ func TestAnEndingThatGaveWayStaysShownBehindTwoNewerRollouts(t *testing.T) {
 	r.runUntil("the ending shown", func() bool { return r.leader.Inevitable(v2) })
 	for end := r.Time + time.Minute; r.Time < end; {
 		if r.step(); !r.leader.Inevitable(v2) {
-			t.Fatalf("it is not shown %v after the deadline", r.Time-state.GiveUpAt(v2))
+			t.Fatalf("it is not shown %v after the deadline", r.Time-track.GiveUpAt(v2))
 		}
 	}
 }

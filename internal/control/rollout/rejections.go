@@ -19,9 +19,9 @@ const (
 
 // rejections has, by kind, the leader's own commands for one service that the replicated state rejected when they were last
 // proposed. Each rejection is an entry in the log, so such a command waits until the service's record has changed, or for a pause.
-type rejections map[string]rejection
+type rejections map[string]rejected
 
-type rejection struct {
+type rejected struct {
 	// decidedOn is the service's ChangedIndex when the command was proposed.
 	decidedOn    uint64
 	pause, until time.Duration
@@ -39,7 +39,7 @@ func (r rejections) note(now time.Duration, p *Proposal, reason error) {
 		return
 	}
 	pause := backoff.Next(r[kind].pause, firstRejectionPause, longestRejectionPause)
-	r[kind] = rejection{decidedOn: p.decidedOn, pause: pause, until: now + pause, reason: reason}
+	r[kind] = rejected{decidedOn: p.decidedOn, pause: pause, until: now + pause, reason: reason}
 }
 
 // holdsBack returns the wait that must be over before a command is proposed. It is the zero wait if there is none, or no command.

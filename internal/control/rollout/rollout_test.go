@@ -11,8 +11,8 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
-	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -43,7 +43,7 @@ func TestProofsUnderTheFormerSecretCountUntilItIsRetired(t *testing.T) {
 func TestWavesSpreadOverRegionsAndRacksAndBakeInFull(t *testing.T) {
 	r := newRig(t, 120, threeWaves())
 	v1 := r.ship("v1")
-	r.runUntil("the first bake", func() bool { return state.OpenWave(v1).GetReached() != nil })
+	r.runUntil("the first bake", func() bool { return track.OpenWave(v1).GetReached() != nil })
 	racks := map[string]bool{}
 	for _, h := range r.exposed(v1) {
 		racks[h.Region+h.Rack] = true
@@ -89,7 +89,7 @@ func TestStragglersHoldUpNoWaveAndAreNamed(t *testing.T) {
 	r.hosts[10].dead, r.hosts[20].slow = true, true
 	v1 := r.ship("v1")
 	r.runUntil("a wave", func() bool { return len(v1.Waves) > 0 })
-	r.hosts[state.Hosts(r.Svc().WaveHosts).Maximum()-1].dead = true
+	r.hosts[fleet.Hosts(r.Svc().WaveHosts).Maximum()-1].dead = true
 
 	ending := r.ending(v1)
 	wantSuccess(t, ending)

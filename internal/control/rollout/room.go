@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/branch"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -46,7 +47,7 @@ func (s *stores) areFull() bool {
 			working = append(working, store)
 		}
 	}
-	return len(working) < len(s.inventories) && len(s.replicated.StoreRegions(working)) < state.ReadyRegions
+	return len(working) < len(s.inventories) && len(s.replicated.StoreRegions(working)) < branch.ReadyRegions
 }
 
 // makeRoom returns a command by which a service gives up builds, or nil.
@@ -55,7 +56,7 @@ func (s *stores) makeRoom(svc *state.Service) *api.Command {
 		return nil
 	}
 	lastResort := s.areFull()
-	if len(s.replicated.DispensableBuilds(svc, lastResort)) == 0 {
+	if len(svc.DispensableBuilds(lastResort)) == 0 {
 		return nil
 	}
 	return &api.Command{Kind: &api.Command_GiveUpBuilds{GiveUpBuilds: &api.GiveUpBuilds{LastResort: lastResort}}}

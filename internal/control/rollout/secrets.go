@@ -12,7 +12,7 @@ import (
 // New versions go first, so that code is not tried with a password that may have been revoked. But after a failed try other code has a turn,
 // since the stage's own may be what is broken.
 func (t *train) rotateSecrets(svc *state.Service) (d decision, goFirst bool) {
-	for _, due := range t.state.DueRotations(svc) {
+	for _, due := range svc.DueRotations() {
 		newest := due.Changes[len(due.Changes)-1]
 		gathering := waitf("further changes, before the new secrets roll out").until(fleet.Millis(newest.Made.FleetMs) + settingsPause)
 		last := svc.LastTry(due.Stage, newest)

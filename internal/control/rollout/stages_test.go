@@ -429,7 +429,7 @@ func TestAnIgnoredHostStaysInTheStageWhoseRolloutMayCountItAgain(t *testing.T) {
 	r.runUntil("the later stage's rollout", func() bool { return r.Svc().Running() != nil })
 	next = r.Svc().Running()
 	r.Must(label(away, "early"))
-	if r.runFor(5 * time.Second); next.IgnoredHosts == nil || !r.HostsIn(r.Svc(), 1).Contains(away.Number) {
+	if r.runFor(5 * time.Second); next.IgnoredHosts == nil || !r.Svc().HostsIn(1).Contains(away.Number) {
 		t.Error("the ignored host has left the stage whose rollout may count it again")
 	}
 	away.dead = false

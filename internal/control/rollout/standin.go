@@ -20,7 +20,7 @@ const doubtCanariesAfter = 30 * time.Second
 
 // canariesProbe reports whether there are canaries to probe an incident, so that a borrowed host only checks on them.
 func (k *canaries) canariesProbe(svc *state.Service, incident *api.Incident) bool {
-	hosts := roaring.And(k.hostsInRegions(incident.GetRegions()), k.state.Canaries(svc))
+	hosts := roaring.And(k.hostsInRegions(incident.GetRegions()), svc.Canaries())
 	return !hosts.IsEmpty() && (!k.hadTimeForReports() || hosts.Intersects(k.reports.Present()))
 }
 
@@ -38,7 +38,7 @@ func (k *canaries) canariesFailedSince(svc *state.Service, since time.Duration) 
 }
 
 func (k *canaries) ranOnCanaries(svc *state.Service, run *api.CanaryRun) bool {
-	return k.state.HostsNamed(run.Hosts).Intersects(k.state.Canaries(svc))
+	return k.state.HostsNamed(run.Hosts).Intersects(svc.Canaries())
 }
 
 // mayBeTheCanaries reports whether it is time to ask a counted host. That is much later if its healthy program would have to be stopped.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 )
 
 func rollbackOrder() *api.Command {
@@ -55,7 +55,7 @@ func TestALeaderThatIsStuckTakesARollback(t *testing.T) {
 	if r.runFor(10 * time.Second); !r.allServe(v1.Release) || r.leader.Inevitable(v2) {
 		t.Errorf("the hosts are back: %v; the ending is shown: %v", r.allServe(v1.Release), r.leader.Inevitable(v2))
 	}
-	if r.runFor(state.GiveUpAt(v2) + time.Second - r.Time); !r.leader.Inevitable(v2) || r.leader.MayShow(r.Svc()) {
+	if r.runFor(track.GiveUpAt(v2) + time.Second - r.Time); !r.leader.Inevitable(v2) || r.leader.MayShow(r.Svc()) {
 		t.Errorf("at the deadline the ending is shown: %v; so is the bar, which may be lost: %v", r.leader.Inevitable(v2), r.leader.MayShow(r.Svc()))
 	}
 }
@@ -68,7 +68,7 @@ func TestASuccessThatIsWithdrawnBeforeEitherIsDurableEndsInTime(t *testing.T) {
 	r.loseDurabilityUnderAnIntent()
 	wantSuccess(t, r.ending(v2))
 	r.order(rollbackOrder())
-	r.runFor(state.GiveUpAt(v2) + time.Second - r.Time)
+	r.runFor(track.GiveUpAt(v2) + time.Second - r.Time)
 	if v2 = r.Svc().Latest(); v2.Withdrawal == nil || !r.leader.Inevitable(v2) || r.leader.MayShow(r.Svc()) {
 		t.Errorf("the ending is shown: %v; the withdrawal is shown: %v", r.leader.Inevitable(v2), r.leader.MayShow(r.Svc()))
 	}
@@ -93,7 +93,7 @@ func TestTimeThatHasSurelyPassedCountsAlthoughItsChargeIsNotDurable(t *testing.T
 	r := newRig(t, 3, &api.Policy{BakeMs: 200_000, DeadlineMs: 300_000, WavesPercent: []float64{100}})
 	v1 := r.ship("v1")
 	r.runFor(4 * time.Second)
-	due := state.GiveUpAt(v1) - least
+	due := track.GiveUpAt(v1) - least
 	r.cannotMakeDurable = true
 	r.leader = rollout.NewLeader(r.State, r.Stamp(), rollout.Config{
 		Begin: &api.BeginTerm{LostEntries: true, BehindMs: new(most.Milliseconds())}, SurelyBehind: least, Secret: secret, Entropy: rand.Reader,

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/members"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
 )
@@ -32,7 +34,7 @@ func (r *reports) takeTraffic(report *relayReport, all *api.TrafficSums) error {
 	report.traffic = map[string][]*api.TrafficSum{}
 	for _, sum := range all.Sums {
 		// A region's name goes into the evidence, so it must be one of the fleet's.
-		if slices.ContainsFunc(regions, func(region *state.Region) bool { return region.Name == sum.Region }) {
+		if slices.ContainsFunc(regions, func(region *members.Region) bool { return region.Name == sum.Region }) {
 			report.traffic[sum.Rollout] = append(report.traffic[sum.Rollout], sum)
 		}
 	}
@@ -119,11 +121,11 @@ func (s *service) traffic(svc *state.Service) *trafficJudge {
 func (p *progress) waitsForTraffic(bakeEnded time.Duration) (until time.Duration, waits bool) {
 	until, waits = p.traffic.waits(p.term, bakeEnded, p.Policy)
 	until = min(until, p.nextWaveDue())
-	return until, waits && p.now() < until && state.OpenWave(p.Rollout).PromotedBy == ""
+	return until, waits && p.now() < until && track.OpenWave(p.Rollout).PromotedBy == ""
 }
 
 // nextWaveDue is the latest time at which the next wave can open, or the last can end, if the rollout is to keep its deadline.
 func (p *progress) nextWaveDue() time.Duration {
 	later := time.Duration(len(p.Policy.WavesPercent) - len(p.Waves))
-	return state.GiveUpAt(p.Rollout) - later*(fleet.Millis(p.Policy.BakeMs)+timePerLaterWave) - timePerLaterWave
+	return track.GiveUpAt(p.Rollout) - later*(fleet.Millis(p.Policy.BakeMs)+timePerLaterWave) - timePerLaterWave
 }

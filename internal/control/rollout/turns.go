@@ -7,6 +7,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -24,14 +25,14 @@ const (
 // turnTooSoon reports whether the goal has changed so recently that hosts may still be waiting for their permits, or
 // the leader is too new to know which hosts are down.
 func (t *term) turnTooSoon(svc *state.Service) bool {
-	gap := turnGap + turnGapPerHost*time.Duration(count(t.state.Members(svc)))
+	gap := turnGap + turnGapPerHost*time.Duration(count(svc.Members()))
 	return !t.hadTimeForReports() || t.now() < t.service(svc.Name()).permits.publishedAt+gap
 }
 
 // chooseTurns picks as many of the candidates as the policy lets switch besides those that are switching already. It takes
 // one from each rack in turn.
 func (t *term) chooseTurns(svc *state.Service, policy *api.Policy, candidates, switching *roaring.Bitmap) *roaring.Bitmap {
-	members := roaring.AndNot(t.stagesTakingTurns(svc), t.state.Canaries(svc))
+	members := roaring.AndNot(t.stagesTakingTurns(svc), svc.Canaries())
 	room := fleet.MaySwitch(policy.MaxUnavailable, count(members)) - count(switching)
 	if room <= 0 {
 		return roaring.New()
@@ -64,9 +65,9 @@ func (p *progress) waitingForTurn() *roaring.Bitmap {
 	if len(p.Waves) == 0 || p.svc.Turns == nil {
 		return roaring.New()
 	}
-	waiting := state.Hosts(p.svc.Turns.Waiting)
-	if !state.InLastWave(p.Rollout) {
-		waiting.And(state.Hosts(p.svc.WaveHosts))
+	waiting := fleet.Hosts(p.svc.Turns.Waiting)
+	if !track.InLastWave(p.Rollout) {
+		waiting.And(fleet.Hosts(p.svc.WaveHosts))
 	}
 	return waiting
 }
@@ -95,8 +96,8 @@ func (p *progress) nextTurn() (decision, bool) {
 		return decision{}, false
 	}
 
-	switching := roaring.And(state.Hosts(p.svc.Turns.Admitted), roaring.Or(p.counted, p.reports.Present()))
-	switching.And(p.state.Members(p.svc))
+	switching := roaring.And(fleet.Hosts(p.svc.Turns.Admitted), roaring.Or(p.counted, p.reports.Present()))
+	switching.And(p.svc.Members())
 	switching.AndNot(p.reported(api.Fact_KIND_HEALTHY, p.Release.Id))
 	switching.AndNot(roaring.And(p.reported(api.Fact_KIND_GAVE_UP, p.Id), p.reported(api.Fact_KIND_HEALTHY, p.Previous.GetId())))
 	switching.Or(p.down())
@@ -122,13 +123,13 @@ func (p *progress) nextTurn() (decision, bool) {
 func (t *term) nextTurnBack(svc *state.Service) decision {
 	turns := svc.Turns
 	began, ends := fleet.Millis(turns.BeganFleetMs), fleet.Millis(turns.EndsFleetMs)
-	waiting, admitted := state.Hosts(turns.Waiting), state.Hosts(turns.Admitted)
+	waiting, admitted := fleet.Hosts(turns.Waiting), fleet.Hosts(turns.Admitted)
 	lingering := roaring.New() // the waiting hosts that are healthy on a release that is being left
 	for _, release := range turns.Leaving {
 		lingering.Or(roaring.And(waiting, t.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, release)))
 	}
-	switching := roaring.Or(roaring.And(admitted, t.state.Counted(svc)), roaring.And(roaring.Or(admitted, waiting), t.reports.Present()))
-	switching.And(t.state.Members(svc))
+	switching := roaring.Or(roaring.And(admitted, svc.Counted()), roaring.And(roaring.Or(admitted, waiting), t.reports.Present()))
+	switching.And(svc.Members())
 	switching.AndNot(roaring.Or(lingering, t.reportedOfStable(svc, api.Fact_KIND_HEALTHY, (*api.Release).GetId)))
 
 	// The turns end with the last host's switch, so that the next rollout does not add to it. They do not wait for a host that

@@ -8,7 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
 )
 
@@ -20,8 +20,8 @@ const maxWidening = 3
 
 // resolveDoubt returns the next step of an early wave whose bake has left such a doubt, or false if there is none.
 func (p *progress) resolveDoubt(name string, bakeEnded time.Duration) (decision, bool) {
-	wave, doubts := state.OpenWave(p.Rollout), p.traffic.watch.Doubts
-	if !p.traffic.decides() || state.InLastWave(p.Rollout) || wave.PromotedBy != "" {
+	wave, doubts := track.OpenWave(p.Rollout), p.traffic.watch.Doubts
+	if !p.traffic.decides() || track.InLastWave(p.Rollout) || wave.PromotedBy != "" {
 		return decision{}, false
 	}
 	if p.traffic.watch.Confirming() { // No wave opens on that, however short the time is.

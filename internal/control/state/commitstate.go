@@ -115,15 +115,15 @@ func (svc *Service) stateOnHosts(c *api.Commit) *api.CommitState {
 		return stateFor(fleet.CommitUnknown, api.CommitState_REASON_DECISIONS_LOST)
 	case c.ShippedIn != "" && stable.Has(c):
 		return inRollout(fleet.CommitLive, api.CommitState_REASON_SHIPPED, c.ShippedIn)
-	case stable.tip.GetDropped() && svc.Stable().Commit != "" && stable.Has(c):
+	case stable.Tip().GetDropped() && svc.Stable().Commit != "" && stable.Has(c):
 		return inRollout(fleet.CommitLive, api.CommitState_REASON_SHIPPED_UNDER_DROPPED_COMMIT, svc.Stable().Rollout)
 	case carrier != nil:
 		return inRollout(fleet.CommitRollingOut, api.CommitState_REASON_IN_ROLLOUT, carrier.Id)
 	case stable.Has(c): // It had been queued again, and an operator has gone back to a release that has it.
 		return inRollout(fleet.CommitLive, api.CommitState_REASON_SHIPPED, svc.Stable().Rollout)
-	case stable.lostTipMayFollow(c):
+	case stable.LostTipMayFollow(c):
 		return inRollout(fleet.CommitUnknown, api.CommitState_REASON_RELEASE_COMMIT_LOST, svc.Stable().Rollout)
-	case stable.mayBeMadeByHandFrom(c):
+	case stable.MayBeMadeByHandFrom(c):
 		return inRollout(fleet.CommitUnknown, api.CommitState_REASON_RELEASE_MADE_BY_HAND, svc.Stable().Rollout)
 	case c.ShippedIn != "":
 		return inRollout(fleet.CommitWithdrawn, api.CommitState_REASON_REPLACED, svc.Stable().GetRollout())
@@ -136,7 +136,7 @@ func (svc *Service) stateOnHosts(c *api.Commit) *api.CommitState {
 
 // stateInTrouble is for a commit that has failed, or that something keeps from shipping. It is nil for any other.
 func (svc *Service) stateInTrouble(c *api.Commit) *api.CommitState {
-	e := svc.line.Entry(c)
+	e := svc.Line().Entry(c)
 	switch {
 	case e == nil:
 	case e.Stopped || e.Hold != nil && e.HoldReason() != api.Hold_REASON_SUSPECT && e.HoldReason() != api.Hold_REASON_LOST:
@@ -147,10 +147,10 @@ func (svc *Service) stateInTrouble(c *api.Commit) *api.CommitState {
 		return stateFor(fleet.CommitHeld, api.CommitState_REASON_HELD)
 	case e.AwaitsRevert != "":
 		return becauseOf(fleet.CommitHeld, api.CommitState_REASON_AWAITS_REVERT, e.AwaitsRevert)
-	case e.Provisional && (e.Status == judge.Passed || e.Status == judge.Untried && !svc.hasCanaries()):
+	case e.Provisional && (e.Status == judge.Passed || e.Status == judge.Untried && !svc.HasCanaries()):
 		return becauseOf(fleet.CommitHeld, api.CommitState_REASON_AWAITS_FIRST_ROUND, cmp.Or(svc.FirstInTheWay(e), e).Id)
 	case len(e.Lacks) > 0 && !fleet.HoldsCommits(svc.Spec.Source) && !svc.MayPrefetch(c):
-		for _, later := range svc.line {
+		for _, later := range svc.Line() {
 			if later.Fault == nil && slices.Contains(svc.Untriable(later), c.Id) {
 				return becauseOf(fleet.CommitHeld, api.CommitState_REASON_MAY_HAVE_CAUSED_FAILURE, later.Id)
 			}
@@ -208,7 +208,7 @@ func (svc *Service) stateOfFailure(e *judge.Entry) *api.CommitState {
 
 // stateOnItsWay is for a commit that is going through the steps before a rollout.
 func (svc *Service) stateOnItsWay(c *api.Commit, now Activity) *api.CommitState {
-	e, prefetched := svc.line.Entry(c), svc.Next.GetSeq() >= c.Seq
+	e, prefetched := svc.Line().Entry(c), svc.Next.GetSeq() >= c.Seq
 	switch {
 	case svc.ExplainWaitingTip() != "":
 		return becauseOf(fleet.CommitHeld, api.CommitState_REASON_BRANCH_REWRITTEN, svc.WaitingTip())
@@ -258,7 +258,7 @@ func (svc *Service) PlaceInStage(stage int, c *api.Commit) Place {
 		return Place{Stage: fleet.CommitLive, Release: stable}
 	case running != nil && int(running.StageIndex) == stage && svc.ContentsOf(running.Release).Has(c):
 		return Place{Stage: fleet.CommitRollingOut, Release: running.Release}
-	case svc.ContentsOf(stable).lostTipMayFollow(c):
+	case svc.ContentsOf(stable).LostTipMayFollow(c):
 		return Place{Stage: fleet.CommitUnknown, Release: stable}
 	case carrier != nil:
 		return Place{Stage: fleet.CommitAtGate, Release: carrier.Release, Waiting: carrier}

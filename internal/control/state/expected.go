@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -26,15 +27,15 @@ func (s *State) checkExpected(cmd *api.Command) error {
 	svc := s.services[cmd.Service]
 	if svc == nil || svc.Deleted {
 		if cmd.IfFileVersion != nil && *cmd.IfFileVersion != 0 {
-			return reject(Conflict, "%s has been deleted since that plan: run `fleetwave plan` again", cmd.Service)
+			return rejection.Conflictf("%s has been deleted since that plan: run `fleetwave plan` again", cmd.Service)
 		}
 		return nil
 	}
-	if err := s.checkTarget(svc, cmd); err != nil {
+	if err := svc.CheckTarget(cmd); err != nil {
 		return err
 	}
 	if cmd.IfFileVersion != nil && *cmd.IfFileVersion != svc.FileVersion {
-		return reject(Conflict, "the file of %s has changed since that plan, and is at version %d: run `fleetwave plan` again", svc.Name(), svc.FileVersion)
+		return rejection.Conflictf("the file of %s has changed since that plan, and is at version %d: run `fleetwave plan` again", svc.Name(), svc.FileVersion)
 	}
 	if cmd.KeepOthersChanges && cmd.GetApplyService() != nil {
 		return s.checkNothingTakenBack(svc, cmd)
@@ -55,7 +56,7 @@ func (s *State) checkNothingTakenBack(svc *Service, cmd *api.Command) error {
 	fleet.FillDefaults(spec)
 	for _, read := range fileReadings {
 		if undone := s.takenBack(svc, cmd.By, read(svc.Spec), read(spec)); undone != nil {
-			return reject(Conflict, "this may be an older copy of the file of %s: it takes back %s. Update it or, if that is meant, add --take-back",
+			return rejection.Conflictf("this may be an older copy of the file of %s: it takes back %s. Update it or, if that is meant, add --take-back",
 				svc.Name(), fleet.Line(strings.Join(undone, "; "), fleet.MaxTroubleBytes))
 		}
 	}
@@ -80,7 +81,7 @@ func (s *State) takenBack(svc *Service, by string, now, next map[string]string) 
 }
 
 func (s *State) stillGuards(c *api.FileChange) bool {
-	return s.data.Now.GetFleetMs() < c.MadeFleetMs+changeGuardedFor.Milliseconds()
+	return s.Now().GetFleetMs() < c.MadeFleetMs+changeGuardedFor.Milliseconds()
 }
 
 // noteFileChanges is called just before spec replaces a service's file.
@@ -100,7 +101,7 @@ func (s *State) noteFileChanges(svc *Service, by string, spec *api.Service) {
 		before := read(svc.Spec)
 		for _, key := range fleet.DifferingKeys(before, read(spec)) {
 			svc.FileChanges = append(svc.FileChanges, &api.FileChange{
-				Key: checksum(key), FormerValue: checksum(before[key]), MadeFleetMs: s.data.Now.GetFleetMs(), KnownTo: []string{by},
+				Key: checksum(key), FormerValue: checksum(before[key]), MadeFleetMs: s.Now().GetFleetMs(), KnownTo: []string{by},
 			})
 		}
 	}

@@ -7,42 +7,27 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/branch"
+	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/lists"
 )
 
 // This file keeps the little that must outlast a leader about a service's forge. Package forge does the rest.
-
-// ForgeToTell returns the record of the forge that is kept informed of the service, or of its leaving, or nil.
-func (svc *Service) ForgeToTell() *api.ForgeRecord {
-	if svc.HasLeftForge() && svc.ForgeSource().GetForge() != nil {
-		return svc.ForgeLeft
-	}
-	return svc.Forge
-}
-
-// ForgeSource returns the source that names that forge.
-func (svc *Service) ForgeSource() *api.Source {
-	return cmp.Or(svc.Spec.Source, svc.ForgeLeft.GetFormerSource())
-}
-
-// HasLeftForge reports whether the service has been deleted, or has lost its source and has yet to say so there.
-func (svc *Service) HasLeftForge() bool {
-	return svc.Deleted || svc.Spec.Source == nil && svc.ForgeLeft.GetFormerSource() != nil
-}
 
 // ForgeToken returns the secret with which a service calls its forge, or nil.
 func (s *State) ForgeToken(spec *api.Service) *api.Secret {
 	if svc := s.services[spec.Name]; svc != nil && svc.HasLeftForge() {
 		return svc.ForgeLeft.GetToken()
 	}
-	return fleet.NewestSecret(s.data.Secrets, spec.Name, spec.Source.GetForge().GetTokenSecret())
+	return fleet.NewestSecret(s.Secrets(), spec.Name, spec.Source.GetForge().GetTokenSecret())
 }
 
 // checkSiteSecrets refuses a file that would send a site a secret which the service's programs have been given.
 func (svc *Service) checkSiteSecrets(spec *api.Service) error {
 	for _, secret := range fleet.SiteSecrets(spec) {
-		if svc.usesSecretCalled(secret.Name) {
-			return reject(Invalid, "programs of %s have been given secret %s: put the token for %s in a secret of its own",
+		if svc != nil && svc.UsesSecretCalled(secret.Name) {
+			return rejection.Invalidf("programs of %s have been given secret %s: put the token for %s in a secret of its own",
 				spec.Name, secret.Name, secret.Site)
 		}
 	}
@@ -52,26 +37,20 @@ func (svc *Service) checkSiteSecrets(spec *api.Service) error {
 // tieSiteSecrets ties each secret that a file sends to a site to that site, for good.
 func (s *State) tieSiteSecrets(spec *api.Service) {
 	for _, use := range fleet.SiteSecrets(spec) {
-		secret := fleet.NewestSecret(s.data.Secrets, spec.Name, use.Name)
+		secret := fleet.NewestSecret(s.Secrets(), spec.Name, use.Name)
 		tied := proto.CloneOf(secret)
 		tied.ForgeUrl = use.Site
-		s.data.Secrets = slices.Clone(s.data.Secrets) // A dry run shares the list with the real state.
-		s.data.Secrets[slices.Index(s.data.Secrets, secret)] = tied
+		s.Data().Secrets = slices.Clone(s.Secrets()) // A dry run shares the list with the real state.
+		s.Data().Secrets[slices.Index(s.Secrets(), secret)] = tied
 	}
 }
 
 // SecretForSite returns the newest version of a secret if that is tied to the site, and otherwise nil.
 func (s *State) SecretForSite(service string, use fleet.SiteSecret) *api.Secret {
-	if secret := fleet.NewestSecret(s.data.Secrets, service, use.Name); secret != nil && secret.ForgeUrl == use.Site {
+	if secret := fleet.NewestSecret(s.Secrets(), service, use.Name); secret != nil && secret.ForgeUrl == use.Site {
 		return secret
 	}
 	return nil
-}
-
-func (svc *Service) usesSecretCalled(name string) bool {
-	return slices.ContainsFunc(svc.liveSettings(), func(run *api.Run) bool {
-		return slices.ContainsFunc(fleet.SecretRefs(run), func(ref *api.SecretRef) bool { return ref.Name == name })
-	})
 }
 
 func withoutForge(src *api.Source) *api.Source {
@@ -92,8 +71,8 @@ func (svc *Service) checkLeavesNoPullRequest(spec *api.Service) error {
 		return nil
 	}
 	for _, p := range svc.Forge.GetProposals() {
-		if Unfinished(p) && p.Url != "" {
-			return reject(Conflict, "the revert %s is open at the present forge: merge or close it first", p.Url)
+		if branch.Unfinished(p) && p.Url != "" {
+			return rejection.Conflictf("the revert %s is open at the present forge: merge or close it first", p.Url)
 		}
 	}
 	return nil
@@ -110,7 +89,7 @@ func (s *State) applyForge(svc *Service, spec *api.Service) {
 	if svc.Forge != nil && sameProject(old, next) {
 		svc.Forge.Token, svc.Forge.FormerSource = nil, nil
 		for _, p := range svc.Forge.Proposals {
-			if Unfinished(p) && old.GetAutoMerge() != "" && next.GetAutoMerge() == "" {
+			if branch.Unfinished(p) && old.GetAutoMerge() != "" && next.GetAutoMerge() == "" {
 				p.State = api.Proposal_STATE_PUSHED // Its pull request has yet to be set up as the file says.
 			}
 		}
@@ -118,29 +97,10 @@ func (s *State) applyForge(svc *Service, spec *api.Service) {
 	}
 	svc.Forge = nil
 	if next != nil {
-		svc.Forge = &api.ForgeRecord{SinceIndex: s.data.Index, FirstSeq: svc.ShippedSeq}
+		svc.Forge = &api.ForgeRecord{SinceIndex: s.Index(), FirstSeq: svc.ShippedSeq}
 	}
 	for _, c := range svc.Commits {
 		c.ForgeChecksum = 0
-	}
-}
-
-func (s *State) takeForgeReport(svc *Service, report *api.ForgeReport) {
-	forge := svc.ForgeToTell()
-	if forge == nil || report.GetSinceIndex() != forge.SinceIndex {
-		return
-	}
-	forge.Trouble = fleet.Line(report.GetTrouble(), maxFailureBytes)
-	for seq, checksum := range report.GetChecksums() {
-		if c := svc.Commit(seq); c != nil {
-			c.ForgeChecksum = checksum
-		}
-	}
-	s.followPullRequest(svc, report.GetProposal())
-	if report.GetWoundUp() && svc.HasLeftForge() {
-		svc.ForgeLeft = nil
-	} else if report.GetWoundUp() {
-		svc.Forge.Abandoned = nil
 	}
 }
 
@@ -162,7 +122,7 @@ func (s *State) leaveForge(svc *Service) {
 	if svc.Forge == nil && svc.HasLeftForge() {
 		// It has lost its source, and the forge is still being told. Some of its commits may have arrived since.
 		if left := svc.ForgeLeft; left != nil {
-			left.SinceIndex, left.Abandoned = s.data.Index, slices.DeleteFunc(left.Abandoned, func(id string) bool {
+			left.SinceIndex, left.Abandoned = s.Index(), slices.DeleteFunc(left.Abandoned, func(id string) bool {
 				c := svc.CommitByID(id)
 				return c != nil && svc.StateOf(c, noActivity{}).Stage == fleet.CommitLive
 			})
@@ -173,15 +133,15 @@ func (s *State) leaveForge(svc *Service) {
 		return
 	}
 	// With a new index, no report from before the deletion counts.
-	left := &api.ForgeRecord{SinceIndex: s.data.Index, Abandoned: svc.Forge.Abandoned, Token: s.ForgeToken(svc.Spec)}
+	left := &api.ForgeRecord{SinceIndex: s.Index(), Abandoned: svc.Forge.Abandoned, Token: s.ForgeToken(svc.Spec)}
 	for _, c := range svc.CommitsNotYetLive() {
 		if c.ForgeChecksum == 0 && c.Seq >= svc.Forge.FirstSeq {
 			left.Abandoned = append(left.Abandoned, c.Id)
 		}
 	}
-	left.Abandoned = newest(left.Abandoned, maxQueuedCommits)
+	left.Abandoned = lists.Newest(left.Abandoned, branch.MaxQueuedCommits)
 	for _, p := range svc.Forge.Proposals {
-		if Unfinished(p) {
+		if branch.Unfinished(p) {
 			p.CulpritSeq, p.ObsoleteBecause = 0, cmp.Or(p.ObsoleteBecause, "the service has been deleted")
 			left.Proposals = append(left.Proposals, p)
 		}

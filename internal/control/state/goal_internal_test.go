@@ -8,8 +8,11 @@ import (
 
 func TestADryRunCannotChangeABarOfTheRealState(t *testing.T) {
 	bar := &api.Bar{Build: "bad"}
-	svc := newService(&api.ServiceRecord{Spec: &api.Service{}, Bars: []*api.Bar{bar}, Stages: []*api.StageRecord{{}}})
-	svc.copyFor(&api.Command{}).Barred("bad").Reason = "another"
+	s := New()
+	svc := s.newService()
+	svc.editTrack().Follow(&api.ServiceRecord{Spec: &api.Service{}, Bars: []*api.Bar{bar}, Stages: []*api.StageRecord{{}}}, true)
+	_, scratch := s.copyFor(svc, &api.Command{})
+	scratch.Barred("bad").Reason = "another"
 	if bar.Reason != "" {
 		t.Errorf("the real bar now has the reason %q", bar.Reason)
 	}

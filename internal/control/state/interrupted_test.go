@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -27,7 +27,7 @@ func TestKeepLetsTheTurnsOfARollbackGoOn(t *testing.T) {
 	shipped(l, "bad")
 	kept(l, restoredAfter(l, func() { undoStable(l); letSwitch(hostsUpTo(1)) }))
 	expectWaiting("h1", "h2", "h3") // h1 counts against the bound for as long as it is switching.
-	if admitted := state.Hosts(l.Svc().Turns.Admitted); !admitted.IsEmpty() {
+	if admitted := fleet.Hosts(l.Svc().Turns.Admitted); !admitted.IsEmpty() {
 		t.Errorf("hosts %v would hold up the rollback if they were dead", admitted)
 	}
 	letSwitch(hostsUpTo(2))
@@ -88,7 +88,7 @@ func TestALaterStagesInterruptedRolloutCanGoOutAgainAndBeRolledBack(t *testing.T
 		shipped(l, "v2")
 		entered(l, 1, l.Svc().Stable().Sequence)
 	}))
-	if waiting := state.Hosts(l.Svc().Turns.GetWaiting()); !waiting.Equals(l.HostsIn(l.Svc(), 1)) {
+	if waiting := fleet.Hosts(l.Svc().Turns.GetWaiting()); !waiting.Equals(l.Svc().HostsIn(1)) {
 		t.Errorf("hosts %v take turns to go back", waiting)
 	}
 	l.Must(&api.Command{Kind: &api.Command_LetSwitch{LetSwitch: hostsUpTo(0)}})
@@ -110,7 +110,7 @@ func TestHostsTakeTurnsToLeaveAnInterruptedRolloutUnderABoundThatTheBackupLacks(
 		opened(l, "v2")
 		l.Must(&api.Command{Kind: &api.Command_LetSwitch{LetSwitch: hostsUpTo(3)}})
 	}))
-	if turns := l.Svc().Turns; state.Hosts(turns.GetWaiting()).GetCardinality() != 3 || !state.TakingTurnsBack(turns) {
+	if turns := l.Svc().Turns; fleet.Hosts(turns.GetWaiting()).GetCardinality() != 3 || !track.TakingTurnsBack(turns) {
 		t.Errorf("the turns are %v", turns)
 	}
 }

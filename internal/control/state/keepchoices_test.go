@@ -57,7 +57,7 @@ func TestKeepLeavesAForgottenHostInItsStage(t *testing.T) {
 		newer = l.Node("newer")
 		l.Must(succeed(opened(l, "v2"), int(newer.Number)))
 	})
-	if kept(l, last); fleet.Assign(l.Svc().Goal, newer).GetRelease().GetBuild() != BuildID("v2") || l.NeedsRegrouping(l.Svc()) {
+	if kept(l, last); fleet.Assign(l.Svc().Goal, newer).GetRelease().GetBuild() != BuildID("v2") || l.Svc().NeedsRegrouping() {
 		t.Errorf("it is to run %v", fleet.Assign(l.Svc().Goal, newer).GetRelease())
 	}
 }

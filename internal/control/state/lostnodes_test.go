@@ -82,7 +82,7 @@ func TestAForgottenHostThatMissedARotationCountsAndMustEnrolAgain(t *testing.T) 
 	l.Must(&api.Command{Kind: &api.Command_Introduce{Introduce: forged}})
 	newer.KeySerial = store.KeySerial
 	l.Must(&api.Command{Kind: &api.Command_Introduce{Introduce: newer}})
-	if l.Node("newer") == nil || !l.Revoked(newer.PublicKey) || !l.Countable(l.Svc()).Contains(newer.Number) {
+	if l.Node("newer") == nil || !l.Revoked(newer.PublicKey) || !l.Svc().Countable().Contains(newer.Number) {
 		t.Errorf("its record is %v, and its key is revoked: %v", l.Node("newer"), l.Revoked(newer.PublicKey))
 	}
 	if fleet.ListRevokes(l.MemberList(), store) || l.Revoked(store.PublicKey) {

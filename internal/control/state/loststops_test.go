@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 )
 
 func keptAndThawed(l *Log, last *api.Goal) { l.Must(keepOf(last, &api.KeepRequest{Thaw: true})) }
@@ -72,7 +72,7 @@ func TestKeepDoesNotThawWhatAnOverduePauseHasFrozen(t *testing.T) {
 	applyRun(l, true, mode("suspect"))
 	l.Must(steerBy("ann", settingsOpened(l), api.SteerRequest_ACTION_PAUSE))
 	last := restoredAfter(l, func() {})
-	l.Time = state.GiveUpAt(l.Svc().Running())
+	l.Time = track.GiveUpAt(l.Svc().Running())
 	if keptAndThawed(l, last); !strings.Contains(l.Svc().FrozenBecause, "paused by ann") {
 		t.Errorf("the service is frozen because %q", l.Svc().FrozenBecause)
 	}

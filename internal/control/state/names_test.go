@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/members"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 )
@@ -87,7 +88,7 @@ func TestATokenHasOnlyAFewRelaysOrStoresAtATime(t *testing.T) {
 	for _, role := range []api.Role{api.Role_ROLE_RELAY, api.Role_ROLE_STORE} {
 		l := New(t, 3, nil)
 		e := newEnroller(l, "server", &api.Token{Role: role})
-		if names := e.fill(100); names != state.MaxServersPerToken {
+		if names := e.fill(100); names != members.MaxServersPerToken {
 			t.Errorf("a token has enrolled %d of %v", names, role)
 		}
 		l.Must(&api.Command{By: "ann", Kind: &api.Command_ChangeNode{ChangeNode: &api.ChangeNodeRequest{

@@ -1,6 +1,10 @@
 package state
 
-import "github.com/fleetwave/fleetwave/api"
+import (
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/branch"
+	"github.com/fleetwave/fleetwave/internal/support/lists"
+)
 
 // CommitsNotYetLive returns the commits that wait for the first stage, and then those that it has and the last stage lacks.
 func (svc *Service) CommitsNotYetLive() (commits []*api.Commit) {
@@ -9,12 +13,12 @@ func (svc *Service) CommitsNotYetLive() (commits []*api.Commit) {
 			commits = append(commits, e.Commit)
 		}
 	}
-	if svc.lastStage() == 0 {
+	if svc.LastStage() == 0 {
 		return commits
 	}
-	first, last := svc.ContentsOf(svc.Stable()), svc.ContentsOf(svc.StableIn(svc.lastStage()))
+	first, last := svc.ContentsOf(svc.Stable()), svc.ContentsOf(svc.StableIn(svc.LastStage()))
 	for _, c := range svc.Commits {
-		if c.ShippedIn != "" && !Skipped(c) && first.Has(c) && !last.Has(c) {
+		if c.ShippedIn != "" && !branch.Skipped(c) && first.Has(c) && !last.Has(c) {
 			commits = append(commits, c)
 		}
 	}
@@ -23,7 +27,7 @@ func (svc *Service) CommitsNotYetLive() (commits []*api.Commit) {
 
 // OldestWaitingCommit returns the oldest of those that wait for the first stage, or nil. A gate takes as long as its stage asks for.
 func (svc *Service) OldestWaitingCommit() *api.Commit {
-	if oldest := at(svc.CommitsNotYetLive(), 0); oldest.GetShippedIn() == "" {
+	if oldest := lists.At(svc.CommitsNotYetLive(), 0); oldest.GetShippedIn() == "" {
 		return oldest
 	}
 	return nil

@@ -1,10 +1,8 @@
 package state
 
 import (
-	"fmt"
 	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -20,20 +18,6 @@ const (
 	keptNotices, maxNotices = 1000, 10_000
 	keptNoticesFor          = 24 * time.Hour
 )
-
-// notify queues a rollout's event.
-func (svc *Service) notify(r *api.Rollout, event string) {
-	svc.announce(r.Id+"-"+strings.TrimPrefix(event, "rollout."), &api.Notice{Type: event, Rollout: r.Id})
-}
-
-// announce queues one webhook for each receiver, in the same command as the event, so that a change of leader cannot lose them.
-func (svc *Service) announce(id string, event *api.Notice) {
-	for i, url := range svc.Spec.Notify {
-		notice := proto.CloneOf(event)
-		notice.Id, notice.Url = fmt.Sprintf("%s-%d", id, i), url
-		svc.Outbox = append(svc.Outbox, notice)
-	}
-}
 
 // dropNotice takes one notice from the receiver that has the most, and counts it in a notice of the gap. A receiver's first notice may
 // be on its way, so it is left alone, and the gap comes second. It returns false if no receiver has enough, or if the notice is young and there is room.
@@ -81,7 +65,7 @@ func (s *State) completeNotices(svc *Service) {
 		ofCommit := notice.Commit != "" && notice.Canary == nil
 		if notice.FleetMs == 0 {
 			notice = proto.CloneOf(notice)
-			notice.FleetMs = max(1, s.data.Now.FleetMs)
+			notice.FleetMs = max(1, s.Now().FleetMs)
 			if ofCommit {
 				notice.Culprit, notice.LandAgain = proto.CloneOf(svc.CommitByID(notice.Commit)), LandAgain(svc.RevertedWith(notice.Commit))
 				if notice.Culprit != nil {
@@ -94,7 +78,7 @@ func (s *State) completeNotices(svc *Service) {
 		}
 		svc.Outbox[i] = notice
 	}
-	for len(svc.Outbox) > keptNotices && svc.dropNotice(s.now()) {
+	for len(svc.Outbox) > keptNotices && svc.dropNotice(s.FleetTime()) {
 	}
 }
 
@@ -145,7 +129,7 @@ func (s *State) readdressNotices(svc *Service, by string, receivers []string) {
 	}
 	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(receivers, n.Url) })
 	if dropped := before - len(svc.Outbox); dropped > 0 {
-		s.record(by, "dropped %d waiting webhooks of %s, with their receiver", dropped, svc.Name())
+		s.Record(by, "dropped %d waiting webhooks of %s, with their receiver", dropped, svc.Name())
 	}
 }
 
@@ -199,7 +183,7 @@ func (s *State) windUp(svc *Service, cmd *api.Command) bool {
 	case *api.Command_Notified:
 		svc.notified(kind.Notified)
 	case *api.Command_ForgeReport:
-		s.takeForgeReport(svc, kind.ForgeReport)
+		svc.editBranch().TakeForgeReport(kind.ForgeReport)
 	default:
 		return false
 	}

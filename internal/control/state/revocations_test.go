@@ -10,6 +10,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/consensus"
+	"github.com/fleetwave/fleetwave/internal/control/members"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
@@ -18,7 +19,7 @@ import (
 var departures = flag.Int("departures", 5000, "how many hosts leave in the test of the member list's size")
 
 // enrolAgain gives a name the key that a word stands for.
-func enrolAgain(l *Log, name, key string) state.Enrolled {
+func enrolAgain(l *Log, name, key string) members.Enrolled {
 	l.Time += 2 * time.Millisecond
 	token := &api.Token{Hash: Hash("for " + key), Role: l.Node(name).Role, Name: name, TtlMs: 1}
 	l.Must(&api.Command{Kind: &api.Command_CreateToken{CreateToken: token}})

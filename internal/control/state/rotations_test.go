@@ -284,7 +284,7 @@ func TestARolloutGivesWayOnceItsLostSecretHasBeenSetAgain(t *testing.T) {
 	rejected(l, fail(running, api.Cause_CAUSE_OVERTAKEN), "no grounds")
 	l.Must(setSecret("b", "b-3"))
 	l.Must(fail(running, api.Cause_CAUSE_OVERTAKEN))
-	if settingsOpened(l); len(fleet.NewVersions(l.Svc().Running())) != 2 || l.ReplacedLostSecret(l.Svc(), l.Svc().Running()) != "" {
+	if settingsOpened(l); len(fleet.NewVersions(l.Svc().Running())) != 2 || l.Svc().ReplacedLostSecret(l.Svc().Running()) != "" {
 		t.Errorf("the next rollout is %v", l.Svc().Running())
 	}
 }
@@ -303,7 +303,7 @@ func TestKeepLeavesEachStageWithTheSecretThatItHas(t *testing.T) {
 			}
 		})
 		if l.Must(keepOf(last, &api.KeepRequest{})); isDue(l) {
-			t.Errorf("keep resumes a rotation: %v", l.DueRotations(l.Svc()))
+			t.Errorf("keep resumes a rotation: %v", l.Svc().DueRotations())
 		}
 		thawIfFrozen(l)
 		settled(l)

@@ -40,7 +40,7 @@ func secretIDs(secrets []*api.Secret) string {
 
 // nextSettings returns the command with which the leader would start the rollout of new secrets or, if none is due, of a file.
 func nextSettings(l *Log) *api.Command {
-	if due := l.DueRotations(l.Svc()); len(due) > 0 {
+	if due := l.Svc().DueRotations(); len(due) > 0 {
 		return &api.Command{Kind: &api.Command_Rotate{Rotate: &api.Rotate{Stage: uint32(due[0].Stage), Revision: l.Svc().SettingsRevision}}}
 	}
 	return &api.Command{Kind: &api.Command_RollOutSettings{RollOutSettings: l.Svc().SettingsRevision}}
@@ -54,7 +54,7 @@ func settingsOpened(l *Log) string {
 	return id
 }
 
-func isDue(l *Log) bool { return l.DueRotations(l.Svc()) != nil || l.Svc().DueChanges() != nil }
+func isDue(l *Log) bool { return l.Svc().DueRotations() != nil || l.Svc().DueChanges() != nil }
 
 // settled takes every new secret through all stages, and a new file through the first.
 func settled(l *Log) {

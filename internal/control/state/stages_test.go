@@ -22,7 +22,7 @@ func TestAShipCountsAHostThatHasJustJoinedTheFirstStage(t *testing.T) {
 		l.Publish("v2")
 		l.Enrol(api.Role_ROLE_HOST, &api.Node{Name: "late", Region: "a"})
 		l.Must(Start("v2"))
-		if counted := l.Svc().Running().HostCount; counted != 2 || l.NeedsRegrouping(l.Svc()) {
+		if counted := l.Svc().Running().HostCount; counted != 2 || l.Svc().NeedsRegrouping() {
 			t.Errorf("overtakes is %v: the rollout counts %d hosts, and the first stage must have 2", overtakes, counted)
 		}
 	}
@@ -37,7 +37,7 @@ func TestANewHostIsPlacedInItsStageWhileARolloutRuns(t *testing.T) {
 	opened(l, "v1")
 	l.Enrol(api.Role_ROLE_HOST, &api.Node{Name: "late", Region: "a"})
 	l.Must(&api.Command{Kind: &api.Command_RegroupStages{RegroupStages: &api.Done{}}})
-	if placed, counted := l.HostsIn(l.Svc(), 0).GetCardinality(), l.Svc().Running().HostCount; placed != 2 || counted != 1 {
+	if placed, counted := l.Svc().HostsIn(0).GetCardinality(), l.Svc().Running().HostCount; placed != 2 || counted != 1 {
 		t.Errorf("the first stage has %d hosts, of which the rollout counts %d: want 2 and 1", placed, counted)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/members"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -258,7 +259,7 @@ func TestAnAmnesicTermThatKnowsHowFarItIsBehindAsksNoWallClock(t *testing.T) {
 
 func TestANameHasOneKeyAndOneNumber(t *testing.T) {
 	l := New(t, 3, nil)
-	enrol := func(token, name, key string) state.Enrolled {
+	enrol := func(token, name, key string) members.Enrolled {
 		e := &api.Enrolment{
 			TokenHash: Hash(token), Node: &api.Node{Name: name, Region: "a", Address: "x:1", PublicKey: Hash(key)},
 		}

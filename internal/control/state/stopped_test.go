@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 )
 
 // stagedByHand returns a service without a source, whose two stages run v1.
@@ -106,7 +106,7 @@ func TestAPauseOutlastsTheDeadline(t *testing.T) {
 	applyRun(l, true, mode("suspect"))
 	running := settingsOpened(l)
 	l.Must(steerBy("ann", running, api.SteerRequest_ACTION_PAUSE))
-	l.Time = state.GiveUpAt(l.Svc().Running())
+	l.Time = track.GiveUpAt(l.Svc().Running())
 	if l.Must(fail(running, api.Cause_CAUSE_DEADLINE)); !strings.Contains(l.Svc().FrozenBecause, "paused by ann") {
 		t.Errorf("the service is frozen because %q", l.Svc().FrozenBecause)
 	}

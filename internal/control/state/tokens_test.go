@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/members"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func TestEveryHostCountsAgainstItsTokenEvenInANewFleet(t *testing.T) {
-	if hosts := newEnroller(New(t, 3, nil), "thief", &api.Token{Role: api.Role_ROLE_HOST}).fill(1000); hosts != state.DefaultMaxHosts {
+	if hosts := newEnroller(New(t, 3, nil), "thief", &api.Token{Role: api.Role_ROLE_HOST}).fill(1000); hosts != members.DefaultMaxHosts {
 		t.Errorf("a token has enrolled %d hosts", hosts)
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
 	"github.com/fleetwave/fleetwave/internal/lab/told"
@@ -131,7 +131,7 @@ func (d *realDay) readStages(ctx context.Context, service *api.GetServiceRespons
 		return nil, errors.Join(fmt.Errorf("the relays have goal %d, and not %d", goal.Epoch, shown.Epoch), err)
 	}
 	for _, h := range hosts.Hosts {
-		stages[d.stageOf(h.Node.Region)] = told.GoodFor(goal, func(a *api.Assignment) bool { return state.Hosts(a.Hosts).Contains(h.Node.Number) })
+		stages[d.stageOf(h.Node.Region)] = told.GoodFor(goal, func(a *api.Assignment) bool { return fleet.Hosts(a.Hosts).Contains(h.Node.Number) })
 	}
 	return stages, nil
 }

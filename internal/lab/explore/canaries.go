@@ -8,7 +8,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -29,7 +28,7 @@ func (c *checker) checkRoundEnding(end *api.EndCanaryRound) {
 		c.w.counts[TrialRounds]++
 	}
 	for i, side := range end.Sides {
-		c.checkCanaryEnding(runs[first+i], state.Hosts(side.HealthyHosts))
+		c.checkCanaryEnding(runs[first+i], fleet.Hosts(side.HealthyHosts))
 	}
 }
 

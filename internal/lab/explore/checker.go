@@ -351,7 +351,7 @@ func (c *checker) Rejected(by *world.Process, err error) {
 // allowed returns the releases that a goal lets a host activate: its own, and then its fallback.
 func allowed(goal *api.Goal, h *host) []*api.Release {
 	for _, a := range goal.GetAssignments() {
-		if a.AllHosts || state.Hosts(a.Hosts).Contains(h.Number) {
+		if a.AllHosts || fleet.Hosts(a.Hosts).Contains(h.Number) {
 			return []*api.Release{a.Release, a.Fallback}
 		}
 	}

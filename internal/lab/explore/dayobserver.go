@@ -6,6 +6,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/hostdriver"
 	"github.com/fleetwave/fleetwave/internal/lab/told"
 	"github.com/fleetwave/fleetwave/internal/lab/world"
@@ -95,7 +96,7 @@ func (d *dayRun) view() told.View {
 	}
 	for stage := range max(1, len(svc.Spec.Stages)) {
 		h := d.hosts[slices.IndexFunc(d.hosts, func(h *host) bool { return h.stage() == stage })]
-		view.Stages = append(view.Stages, told.GoodFor(svc.Goal, func(a *api.Assignment) bool { return state.Hosts(a.Hosts).Contains(h.Number) }))
+		view.Stages = append(view.Stages, told.GoodFor(svc.Goal, func(a *api.Assignment) bool { return fleet.Hosts(a.Hosts).Contains(h.Number) }))
 	}
 	return view
 }

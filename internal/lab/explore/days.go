@@ -213,7 +213,7 @@ func (d *dayRun) restore() {
 func (d *dayRun) rest() {
 	atRest := func() bool {
 		quiet := restsAfter
-		if pending := d.service().PendingSettings(); pending.GetRollOut() && !pending.Frozen || d.Log.Truth.DueRotations(d.service()) != nil {
+		if pending := d.service().PendingSettings(); pending.GetRollOut() && !pending.Frozen || d.service().DueRotations() != nil {
 			quiet = restsAfterStall
 		}
 		return d.service().Running() == nil && d.now() > d.busyUntil+quiet && d.Log.Leader() != nil

@@ -5,8 +5,8 @@ var Bugs = []Bug{
 	{
 		Name: "deadline-restarts", Promise: "P1", What: "each new leader starts the deadline afresh",
 		Edits: []Edit{{
-			"internal/control/rollout/progress.go", "if p.now() >= state.GiveUpAt(p.Rollout) &&",
-			"if p.now() >= max(state.GiveUpAt(p.Rollout), p.began+fleet.TimeAllowed(p.Policy)) &&",
+			"internal/control/rollout/progress.go", "if p.now() >= track.GiveUpAt(p.Rollout) &&",
+			"if p.now() >= max(track.GiveUpAt(p.Rollout), p.began+fleet.TimeAllowed(p.Policy)) &&",
 		}},
 		Check: scenario("wrong-clocks"),
 	},
@@ -61,12 +61,12 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "skip-the-approval", Promise: "P4", What: "a release enters a stage that needs an approval without one",
-		Edits: []Edit{{"internal/control/state/stages.go", `.Approval && w.ApprovedBy == ""`, ".Approval && false"}},
+		Edits: []Edit{{"internal/control/track/stages.go", `.Approval && w.ApprovedBy == ""`, ".Approval && false"}},
 		Check: []string{"explore", "--with", "stages", "--seeds", "10"},
 	},
 	{
 		Name: "keep-the-later-builds", Promise: "P5", What: "a bad build leaves every stage, but the later builds that contain it stay",
-		Edits: []Edit{{"internal/control/state/rollback.go", "r.Sequence >= f.origin.Sequence && !f.olderBuilds[r.Build]", "r.Id == f.origin.Id"}},
+		Edits: []Edit{{"internal/control/track/rollback.go", "r.Sequence >= f.origin.Sequence && !f.olderBuilds[r.Build]", "r.Id == f.origin.Id"}},
 		Check: []string{"explore", "--with", "stages", "--seeds", "40"},
 	},
 	{
@@ -117,13 +117,13 @@ var Bugs = []Bug{
 		Edits: []Edit{
 			{"internal/control/rollout/canaryrun.go", "r.healthyFor(fleet.Millis(r.policy.BakeMs))", "r.healthyFor(fleet.Millis(r.policy.BakeMs / 4))"},
 			{"internal/control/rollout/canaryrun.go", "HealthyForMs: r.policy.BakeMs,", "HealthyForMs: r.policy.BakeMs / 4,"},
-			{"internal/control/state/canaries.go", "+side.BakeMs", "+side.BakeMs/4"},
+			{"internal/control/branch/canaries.go", "+side.BakeMs", "+side.BakeMs/4"},
 		},
 		Check: scenario("long-canary-bake"),
 	},
 	{
 		Name: "ready-in-one-region", Promise: "P7", What: "one store makes a build ready",
-		Edits: []Edit{{"internal/control/state/builds.go", "ReadyRegions = 2", "ReadyRegions = 1"}},
+		Edits: []Edit{{"internal/control/branch/builds.go", "ReadyRegions = 2", "ReadyRegions = 1"}},
 		Check: scenario("store-repair"),
 	},
 	{
@@ -153,9 +153,9 @@ var Bugs = []Bug{
 	{
 		Name: "revert-without-a-trial", Promise: "P9", What: "a commit that is only the likely culprit is reverted",
 		Edits: []Edit{
-			{"internal/control/state/reverts.go", "case len(e.CulpritProvedBy) == 0:", "case false:"},
-			{"internal/control/state/reverts.go", `refusal == "" && !e.Convicted && !(old != nil && e.Named)`, "false"},
-			{"internal/control/state/reverts.go", "e != nil && e.Convicted && !e.Fixed", "e != nil && !e.Fixed"},
+			{"internal/control/branch/reverts.go", "case len(e.CulpritProvedBy) == 0:", "case false:"},
+			{"internal/control/branch/reverts.go", `refusal == "" && !e.Convicted && !(old != nil && e.Named)`, "false"},
+			{"internal/control/branch/reverts.go", "e != nil && e.Convicted && !e.Fixed", "e != nil && !e.Fixed"},
 		},
 		Check: []string{"explore", "--with", "reverts", "--seeds", "100"},
 	},
@@ -171,7 +171,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "show-a-held-commit-as-live", Promise: "P9", What: "a commit counts as shipped by a release that lacks it",
-		Edits: []Edit{{"internal/control/state/commits.go", " || slices.Contains(r.Release.Without, c.Id)", ""}},
+		Edits: []Edit{{"internal/control/branch/shipping.go", " || slices.Contains(r.Release.Without, c.Id)", ""}},
 		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "40"},
 	},
 	{
@@ -202,7 +202,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "ignore-the-control", Promise: "P9", What: "a commit that fails to build loses its round although its control fails too",
-		Edits: []Edit{{"internal/control/state/trials.go", "done.ControlBuild, done.ControlFailure)", `done.ControlBuild, "")`}},
+		Edits: []Edit{{"internal/control/branch/trials.go", "done.ControlBuild, done.ControlFailure)", `done.ControlBuild, "")`}},
 		Check: []string{"incidents", "--count", "10"},
 	},
 	{
@@ -217,7 +217,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "blame-the-child", Promise: "P9", What: "a commit that fails in a wave is named although its parent has not succeeded",
-		Edits: []Edit{{"internal/control/state/line.go", "case svc.parentOutdid(e.Parent, e.Bar):", "default:"}},
+		Edits: []Edit{{"internal/control/branch/line.go", "case br.parentOutdid(e.Parent, e.Bar):", "default:"}},
 		Check: []string{"explore", "--seeds", "20"},
 	},
 	{

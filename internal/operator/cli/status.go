@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/operator/diagnosis"
 )
@@ -239,7 +239,7 @@ func progressBar(healthy, arrived float64) string {
 func waveSizes(r *api.Rollout) []int {
 	sizes := make([]int, len(r.Policy.GetWavesPercent()))
 	for i := range sizes {
-		sizes[i] = state.WaveSize(r, i)
+		sizes[i] = track.WaveSize(r, i)
 	}
 	return sizes
 }

@@ -1,0 +1,39 @@
+package branch
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// CopyRecord returns a copy of the service's record for a dry run, which has no goal yet. A service's history is long, so the copy shares
+// what a command cannot change: ended rollouts and canary runs and, unless allCommits is set, the commits that shipped long ago.
+func (br *Branch) CopyRecord(allCommits bool) *api.ServiceRecord {
+	shallow := fleet.ShallowCopy(br.ServiceRecord)
+	shallow.Rollouts, shallow.CanaryRuns, shallow.Goal = nil, nil, nil
+	if !allCommits {
+		shallow.Commits = br.window()
+	}
+	record := proto.CloneOf(shallow)
+
+	record.Commits = slices.Concat(br.Commits[:len(br.Commits)-len(record.Commits)], record.Commits)
+	for i, c := range record.Commits[:len(record.Commits)-len(shallow.Commits)] {
+		if br.overtaken(c) {
+			record.Commits[i] = proto.CloneOf(c)
+		}
+	}
+	record.Rollouts, record.CanaryRuns = slices.Clone(br.Rollouts), slices.Clip(br.CanaryRuns)
+	if r := br.hosts.Running(); r != nil {
+		record.Rollouts[len(record.Rollouts)-1] = proto.CloneOf(r)
+	}
+	return record
+}
+
+// FollowCopy is Follow for a record that another branch's CopyRecord has returned. It shares the lookups that a dry run does not change.
+func (br Editor) FollowCopy(record *api.ServiceRecord, original *Branch) {
+	br.ServiceRecord, br.runsOf, br.seqOf = record, original.runsOf, original.seqOf
+	br.indexBars()
+}

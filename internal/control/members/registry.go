@@ -1,0 +1,57 @@
+// Package members answers the question: which nodes belong to the fleet? It has the rules for enrolment, tokens, labels, access and keys,
+// and finds hosts by name, number, region, rack and label.
+//
+// A host keeps its number for good, a revocation never ends, and a node or a member list is replaced and never changed.
+package members
+
+import (
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/orders"
+)
+
+// A Registry answers questions about the fleet's nodes, keys and tokens. An Editor changes them.
+type Registry struct {
+	*orders.Ledger
+	// These two index the ledger's data.
+	*directory
+	revoked *revocations
+
+	services Services
+}
+
+// Services is what the rules for nodes ask of the fleet's services, and tell them.
+type Services interface {
+	// CheckLabels refuses new labels with which a host would get a release without its gate, or lose files.
+	CheckLabels(host *api.Node) error
+	// GivesMoreSecrets reports whether any service gives a host a secret that it would not give to another.
+	GivesMoreSecrets(host, than *api.Node) bool
+	// CheckNoLastCopy refuses to let a store go if no other is known to have one of its builds.
+	CheckNoLastCopy(n *api.Node) error
+
+	// Uncount takes a host out of the count of every running rollout, and Recount puts it back wherever it has a place.
+	Uncount(host uint32)
+	Recount(host uint32)
+	// Relabelled does whichever of those a host's new labels call for.
+	Relabelled(host uint32)
+	// ForgetStore removes a store from the holders of every build.
+	ForgetStore(name string)
+	// ReissueGoals has every goal signed and sent anew.
+	ReissueGoals()
+	// RelayRetired says that a relay has gone, and with it any goal that only it had kept.
+	RelayRetired()
+}
+
+// NewRegistry takes over a snapshot, and takes its nodes out of it.
+func NewRegistry(data *api.Snapshot, services Services) *Registry {
+	reg := &Registry{Ledger: orders.NewLedger(data), directory: newDirectory(data.Nodes), revoked: newRevocations(data), services: services}
+	data.Nodes = nil
+	return reg
+}
+
+// ForDryRun returns a registry with the same nodes on other data. No command about nodes may be applied to it.
+func (reg *Registry) ForDryRun(data *api.Snapshot) *Registry {
+	return &Registry{Ledger: orders.NewLedger(data), directory: reg.directory, revoked: reg.revoked}
+}
+
+// An Editor has the methods that change a Registry. Only package state may call them, while it applies a command or follows the log.
+type Editor struct{ *Registry }

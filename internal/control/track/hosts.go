@@ -1,0 +1,53 @@
+package track
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/members"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// Members returns the hosts that a service selects. The caller must not change the set.
+func (tr *Track) Members() *roaring.Bitmap {
+	for _, n := range tr.nodesNewTo() {
+		if n.Role == api.Role_ROLE_HOST {
+			member, canary := !n.Retired && fleet.Selects(tr.Spec.Hosts, n), tr.Spec.Policy.GetCanary()
+			members.Mark(tr.members, n.Number, member)
+			for stage, hosts := range tr.selected {
+				members.Mark(hosts, n.Number, member && fleet.StageOf(tr.Spec.Stages, n) == stage)
+			}
+			members.Mark(tr.canaries, n.Number, member && canary != nil && fleet.Selects(canary.Hosts, n))
+		}
+	}
+	tr.membersVersion = tr.registry.NewestNodeVersion()
+	return tr.members
+}
+
+func (tr *Track) nodesNewTo() []*api.Node {
+	switch tr.membersVersion {
+	case tr.registry.NewestNodeVersion():
+		return nil
+	case 0:
+		return tr.registry.MayMatch(tr.Spec.Hosts)
+	}
+	return tr.registry.NodesSince(tr.membersVersion)
+}
+
+// CopyHostsOf copies which hosts another track has found to be its own, which saves matching them all again.
+func (tr Editor) CopyHostsOf(other *Track) {
+	tr.members, tr.canaries, tr.membersVersion = other.members.Clone(), other.canaries.Clone(), other.membersVersion
+	tr.selected = nil
+	for _, hosts := range other.selected {
+		tr.selected = append(tr.selected, hosts.Clone())
+	}
+}
+
+// forgetMembers makes the next call of Members match every host against the service file again.
+func (tr Editor) forgetMembers() {
+	tr.members, tr.canaries, tr.membersVersion = roaring.New(), roaring.New(), 0
+	tr.selected = nil
+	for range tr.Spec.GetStages() {
+		tr.selected = append(tr.selected, roaring.New())
+	}
+}

@@ -1,0 +1,17 @@
+package track
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// narrowRecall forgets the hosts that have come back from a rollback, so that no later leader takes their silence for the old release.
+func (tr *Track) narrowRecall(left *api.Recall) {
+	for _, recall := range tr.Recalls {
+		if recall.Rollout == left.Rollout && recall.Release == left.Release {
+			recall.Hosts = fleet.EncodeHosts(roaring.And(fleet.Hosts(recall.Hosts), fleet.Hosts(left.Hosts)))
+		}
+	}
+}

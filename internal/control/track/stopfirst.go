@@ -1,0 +1,15 @@
+package track
+
+// stopFirstThrough returns the sequence of the newest release that hosts stop before they go back from it, or zero. An order says so
+// for what has been rolled back by then, and the service's file for every rollback.
+func (tr *Track) stopFirstThrough() uint64 {
+	through := tr.StopFirstThrough
+	if tr.Spec.Policy.GetStopFirstOnRollback() {
+		for _, r := range tr.Rollouts {
+			if isUndone(r) {
+				through = max(through, r.Release.Sequence)
+			}
+		}
+	}
+	return through
+}

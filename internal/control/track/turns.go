@@ -1,0 +1,89 @@
+package track
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rejection"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A service with rollout.max_unavailable has its hosts take turns to switch. The hosts that are waiting have an assignment
+// of their own, ahead of the wave's, and the leader takes them out of it a few at a time.
+
+// turnAssignments keeps the waiting hosts as they are. In a rollback they are assigned the stable release like any other
+// host, so the bad one gets no permit. They are only allowed to leave it running.
+func (tr *Track) turnAssignments(stage int) []*api.Assignment {
+	t := tr.Turns
+	if t.GetWaiting() == nil {
+		return nil
+	}
+	a := tr.stageAssignment(stage, t.Waiting)
+	if stage < tr.LastStage() {
+		a.Hosts = fleet.EncodeHosts(roaring.And(fleet.Hosts(t.Waiting), fleet.Hosts(tr.Stages[stage].Hosts)))
+	}
+	if a.Release != nil {
+		a.Leaving, a.LeaveWithinMs = t.Leaving, t.EndsFleetMs-t.BeganFleetMs
+	}
+	return []*api.Assignment{a}
+}
+
+// beginTurns makes every host wait, when a rollout opens its first wave. Hosts that run nothing yet have nothing to lose.
+func (tr Editor) beginTurns(r *api.Rollout) {
+	tr.Turns = nil
+	stage := int(r.StageIndex)
+	if stable := tr.StableIn(stage); fleet.BoundsSwitching(r.Policy) && stable != nil && stable.Id != r.Release.Id {
+		tr.Turns = &api.Turns{Waiting: fleet.EncodeIfAny(roaring.AndNot(tr.HostsIn(stage), tr.Canaries()))}
+	}
+}
+
+// beginTurnsBack makes the hosts of a recall wait, until its last call at the latest.
+func (tr Editor) beginTurnsBack(recall *api.Recall) {
+	earlier, stable := tr.Turns, tr.Stable()
+	tr.Turns = nil
+	if !fleet.BoundsSwitching(tr.Spec.Policy) || stable == nil {
+		return
+	}
+	waiting := roaring.AndNot(fleet.Hosts(recall.Hosts), tr.Canaries())
+	turns := &api.Turns{Leaving: []string{recall.Release}, BeganFleetMs: tr.registry.Now().FleetMs, EndsFleetMs: recall.LastCallFleetMs}
+	if TakingTurnsBack(earlier) {
+		// Some hosts have yet to leave the release of the rollback before, whose deadline stands.
+		turns.Leaving = slices.Concat(turns.Leaving, earlier.Leaving)
+		turns.EndsFleetMs = min(turns.EndsFleetMs, earlier.EndsFleetMs)
+		waiting.Or(fleet.Hosts(earlier.Waiting))
+	} else {
+		waiting.AndNot(fleet.Hosts(earlier.GetWaiting())) // These never had their turn to run the release.
+	}
+	if !waiting.IsEmpty() && turns.EndsFleetMs > turns.BeganFleetMs {
+		turns.Waiting = fleet.EncodeHosts(waiting)
+		tr.Turns = turns
+	}
+}
+
+// TakingTurnsBack reports whether the turns are those of a rollback.
+func TakingTurnsBack(t *api.Turns) bool { return len(t.GetLeaving()) > 0 }
+
+// letSwitch gives hosts their turn. With no hosts, it ends the turns.
+func (tr Editor) letSwitch(encoded []byte) error {
+	hosts, err := fleet.DecodeHosts(encoded)
+	t := tr.Turns
+	switch {
+	case err != nil:
+		return rejection.Invalidf("%v", err)
+	case t == nil:
+		return rejection.Conflictf("the hosts of %s are not taking turns", tr.Name())
+	case !TakingTurnsBack(t):
+		if _, err := tr.mayAdvance(tr.Running().GetId()); err != nil {
+			return err
+		}
+	}
+	if hosts.IsEmpty() {
+		tr.Turns = nil
+		return nil
+	}
+	t.Waiting = fleet.EncodeIfAny(roaring.AndNot(fleet.Hosts(t.Waiting), hosts))
+	t.Admitted = fleet.EncodeIfAny(roaring.Or(fleet.Hosts(t.Admitted), hosts))
+	return nil
+}
