@@ -16,6 +16,9 @@ SPARE_CORES = 0.7  # A package gets at least this much more than it keeps busy o
 
 # The detector cannot see into the programs that the first three build and drive. The others play each run on one goroutine.
 NO_RACE = r"cmd/fleetwave-lab|examples|deploy|internal/control/(state|rollout)|internal/lab/explore|test/model"
+# In these packages only the tests that match run with the detector. The simulator has no goroutines but those of its racks,
+# and those tests play every kind of step and fault on four cores. `make test-slow` runs all of them.
+RACE_ONLY = {"internal/lab/sim": "OnAnyNumberOfCores"}
 # These cannot import os, so `make test` runs them in the only configuration that there is. It leaves out their long tests.
 PURE = r"internal/control/(state|rollout)"
 # A package whose tests have none of this runs as root only with the race detector, and otherwise in `make test`.
@@ -112,7 +115,7 @@ def go_suites() -> Iterator[Suite]:
             if package in DIVIDED:
                 yield from divided_suites(part, package)
                 continue
-            pattern = long_tests if re.fullmatch(PURE, package) else ""
+            pattern = long_tests if re.fullmatch(PURE, package) else RACE_ONLY.get(package, "") if part == "race" else ""
             yield Suite(part, package, [""], fixed(*go_test(package, part == "race", 5, pattern)), cores=None,
                         on_disk=on_disk, may_skip=part == "race" and root)
 

@@ -51,3 +51,10 @@ Two packages with the detector cannot be divided, and keep one core busy for lon
 
 `wire` insisted on `*net.TCPConn`. It now takes any connection, and `wiretest` has a network in memory. The tests of `uplink` take 0.1 s and those of `client` 0.6 s, where they took 8 and 9 s, with the same assertions.
 The tests of `store`, `transfer` and `wire` itself still wait on the real clock. They need a boot clock that can be replaced, and `Bulk` needs a real socket.
+
+## The simulator under the detector
+
+`sim` took 484 s with the detector, on two cores, and every new scenario in its tests added ten times its own length. Its only goroutines are those that run racks side by side.
+So only its two tests that play every kind of step and fault, on one core and on four, still run with the detector. They took 101 s on a busy machine. All of its tests still run in `make test-slow`.
+
+Moving the tests of `store`, `transfer` and `wire` to virtual time was weighed and left. Their five jobs hold 610 of the run's 43,000 core-seconds, so the most that it could save is 19 s.
