@@ -474,6 +474,7 @@ func TestADamagedMirrorIsReplaced(t *testing.T) {
 	b := w.builder(Config{})
 	m, release := b.mirror(w.service.Source.Repository)
 	defer release()
+	w.service.Source.PlainCheckout = true // Kept sources would not need the object again.
 	commit := w.script("echo fine > out")
 	w.outcome(b, commit)
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -66,21 +67,30 @@ func (b *builder) keepFolder(name string) (release func()) {
 	}
 }
 
-// removeUnusedFolders removes the folders of services that are gone, and of repositories that no service names.
+// removeUnusedFolders removes the folders of services that are gone, and of repositories and branches that no service names.
 func (b *builder) removeUnusedFolders(listed map[string]*api.GetServiceResponse) {
-	needed, addresses := map[string]bool{}, map[string]bool{}
+	needed, branches := map[string]bool{}, map[string][]string{}
 	for name, s := range listed {
-		needed[name], addresses[s.Service.Source.Repository] = true, true
+		src := s.Service.Source
+		needed[name], branches[src.Repository] = true, append(branches[src.Repository], src.Branch)
 	}
-	for address := range addresses {
-		needed[b.repositoryName(address)] = true
+	followed := map[string][]string{} // by the name of the repository's folder
+	for address := range branches {
+		name := b.repositoryName(address)
+		needed[name], followed[name] = true, branches[address]
 	}
 	entries, _ := os.ReadDir(b.dir)
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	for key, sources := range b.sources {
+		if !slices.Contains(followed[filepath.Base(key.mirror.folder())], key.branch) {
+			sources.discardFree()
+		}
+	}
 	for _, entry := range entries {
 		if name := entry.Name(); !needed[name] && b.inUse[name] == 0 {
 			delete(b.workspaces, name)
+			maps.DeleteFunc(b.sources, func(key sourcesKey, _ *keptSources) bool { return key.mirror == b.mirrors[name] })
 			delete(b.mirrors, name)
 			b.trash.discard(filepath.Join(b.dir, name))
 		}
@@ -89,8 +99,9 @@ func (b *builder) removeUnusedFolders(listed map[string]*api.GetServiceResponse)
 	maps.DeleteFunc(b.revertSetbacks, func(service string, _ *api.Setback) bool { return !needed[service] })
 }
 
-// leftovers matches what an earlier run has left and this one cannot use: the mirrors that each service had up to version 0.4.0.
-var leftovers = []string{"[^" + repositoryPrefix + "]*/mirror.git", "[^" + repositoryPrefix + "]*/submodules"}
+// leftovers matches what an earlier run has left and this one cannot use: checkouts, which a power cut may have damaged, and the mirrors
+// that each service had up to version 0.4.0.
+var leftovers = []string{"*/checkout-*", "*/job-*", "*/sources-*", "[^" + repositoryPrefix + "]*/mirror.git", "[^" + repositoryPrefix + "]*/submodules"}
 
 func (b *builder) discardLeftovers() {
 	for _, pattern := range leftovers {

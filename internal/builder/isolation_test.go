@@ -96,7 +96,7 @@ func TestABuildCannotTouchTheFilesOrProcessesOfAnotherService(t *testing.T) {
 		}
 	})
 	victim := w.script(`umask 0; echo sound > out; touch ~/cache ` + shared + `
-		echo "victim $$ $HOME $PWD."; until test -e finish; do sleep 0.05; done`)
+		echo "victim $$ $HOME $PWD."; until test -e ~/finish; do sleep 0.05; done`)
 	var building sync.WaitGroup
 	building.Go(func() {
 		if got := w.buildAs(b, "web", victim); got != "sound" {
@@ -110,7 +110,7 @@ func TestABuildCannotTouchTheFilesOrProcessesOfAnotherService(t *testing.T) {
 		return n == 3
 	})
 	dir = strings.TrimSuffix(dir, ".")
-	defer os.WriteFile(filepath.Join(dir, "finish"), nil, 0o644)
+	defer os.WriteFile(filepath.Join(home, "finish"), nil, 0o644)
 
 	victimsMirror := w.mirror(b).dir
 	attack := w.script(fmt.Sprintf(`exec > out 2> /dev/null; echo tried
@@ -139,9 +139,10 @@ func TestNothingThatABuildStartedOutlivesIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			b := open(w)
-			dir := w.buildAs(b, "web", w.script(`setsid -f flock lock sh -c 'touch started; sleep 60' > /dev/null 2>&1
-				until test -e started; do sleep 0.01; done; pwd > out`))
-			lock, err := os.Open(filepath.Join(dir, "lock"))
+			path := filepath.Join(homeIn(filepath.Join(b.dir, "web")), "lock") // A checkout does not outlast its build.
+			w.buildAs(b, "web", w.script(`mkdir -p ../home; setsid -f flock ../home/lock sh -c 'touch started; sleep 60' > /dev/null 2>&1
+				until test -e started; do sleep 0.01; done; touch out`))
+			lock, err := os.Open(path)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -49,7 +49,7 @@ func (c checkout) lfsPointers(ctx context.Context) (pointers []lfsPointer, err e
 	if err != nil || len(entries) == 0 {
 		return nil, err
 	}
-	root, err := os.OpenRoot(c.dir)
+	root, err := os.OpenRoot(c.files())
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +91,7 @@ func (a attempt) fetchLFS(ctx context.Context, tree workTree, pointers []lfsPoin
 			return a.notFetched(ctx, fmt.Sprintf("%q from Git LFS", tree.prefix+missing[0].path), cmp.Or(err, errors.New("git-lfs has left it out")))
 		}
 	}
-	root, err := os.OpenRoot(tree.dir)
+	root, err := os.OpenRoot(tree.files())
 	if err != nil {
 		return err
 	}

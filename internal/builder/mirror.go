@@ -577,14 +577,28 @@ func (m *mirror) describe(ctx context.Context, c commit, before string) error {
 
 // changedFiles lists the files in which two commits or trees differ. If there are paths, it lists only those that they cover.
 func (m *mirror) changedFiles(ctx context.Context, paths []string, from, to string) (files []string, err error) {
-	out, err := m.gitOnce(ctx, "diff-tree", "-r", "-z", "--raw", "--ignore-submodules=none", from, to, "--")
-	covered, fields := fleet.ParsePaths(paths), strings.Split(out, "\x00")
-	for i := 1; i < len(fields); i += 2 {
-		modes, name := fields[i-1], fields[i] // The first begins with the file's two modes, as in ":100644 160000 ".
-		submodule := strings.HasPrefix(modes, ":"+submoduleMode) || strings.Contains(modes, " "+submoduleMode+" ")
-		if covered.Covers(name) || (submodule && covered.CoversSubmodule(name)) {
-			files = append(files, name)
+	changes, err := m.changes(ctx, from, to)
+	covered := fleet.ParsePaths(paths)
+	for _, c := range changes {
+		if covered.Covers(c.path) || (c.submodule && covered.CoversSubmodule(c.path)) {
+			files = append(files, c.path)
 		}
 	}
 	return files, err
+}
+
+// A fileChange is a path at which two commits differ. Submodule is set if either has one there.
+type fileChange struct {
+	path      string
+	submodule bool
+}
+
+func (m *mirror) changes(ctx context.Context, from, to string) (changes []fileChange, err error) {
+	out, err := m.gitOnce(ctx, "diff-tree", "-r", "-z", "--raw", "--ignore-submodules=none", from, to, "--")
+	fields := strings.Split(out, "\x00")
+	for i := 1; i < len(fields); i += 2 {
+		modes := fields[i-1] // It begins with the file's two modes, as in ":100644 160000 ".
+		changes = append(changes, fileChange{fields[i], strings.HasPrefix(modes, ":"+submoduleMode) || strings.Contains(modes, " "+submoduleMode+" ")})
+	}
+	return changes, err
 }

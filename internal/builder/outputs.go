@@ -18,9 +18,9 @@ type outputs struct {
 	created sync.Once
 }
 
-// keep moves a build out of its checkout, in which it has the path output, and returns it in its new place. Its files stay
+// keep moves a build out of a folder, in which it has the path output, and returns it in its new place. Its files stay
 // until release is called. The result is nil if the build cannot be moved.
-func (o *outputs) keep(from checkout, output string, source *artifact.Source) (moved *artifact.Source, release func()) {
+func (o *outputs) keep(from, output string, source *artifact.Source) (moved *artifact.Source, release func()) {
 	o.created.Do(func() {
 		removeTree(o.dir)
 		_ = os.Mkdir(o.dir, 0o700)
@@ -29,7 +29,7 @@ func (o *outputs) keep(from checkout, output string, source *artifact.Source) (m
 	if err != nil {
 		return nil, nil
 	}
-	if err := moveOut(from.dir, filepath.Clean(output), dir); err != nil {
+	if err := moveOut(from, filepath.Clean(output), dir); err != nil {
 		_ = os.Remove(dir)
 		return nil, nil
 	}

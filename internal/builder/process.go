@@ -31,6 +31,7 @@ const (
 type account struct {
 	credential *syscall.Credential // nil for the builder's own
 	env        []string
+	view       *sandbox.View // nil if its commands see the machine's own files
 	launch     launcher
 	// launchOnline is set if launch may give a command no network. Git needs none to prepare a checkout.
 	launchOnline launcher
@@ -71,7 +72,7 @@ func (a account) with(env ...string) account {
 }
 
 func (a account) run(ctx context.Context, dir string, stdout, stderr io.Writer, args ...string) error {
-	return a.launch(ctx, sandbox.Command{Args: args, Dir: dir, Env: a.env, User: a.credential}, stdout, stderr)
+	return a.launch(ctx, sandbox.Command{Args: args, Dir: dir, Env: a.env, User: a.credential}.In(a.view), stdout, stderr)
 }
 
 // runSandboxed runs a command that a commit can influence. None of its processes outlives it.

@@ -29,20 +29,22 @@ type relocator struct {
 	changed           bool
 }
 
-// relocate reports whether it has changed any of the files of a manifest, whose folder is inside root.
-func relocate(root, folder string, files []artifact.File) (changed bool, err error) {
+// relocate reports whether it has changed any of the files of a manifest, which are at some path inside a checkout. The builder finds
+// that checkout at dir, and the build's commands saw it at root.
+func relocate(dir, root, inside string, files []artifact.File) (changed bool, err error) {
+	folder := filepath.Join(root, inside)
 	hasVirtualenv := slices.ContainsFunc(files, func(f artifact.File) bool { return path.Base(f.Path) == "pyvenv.cfg" })
 	hasOwnLink := slices.ContainsFunc(files, func(f artifact.File) bool { return isUnder(f.Target, root) })
 	if !hasVirtualenv && !hasOwnLink {
 		return false, nil
 	}
-	checkout, err := os.OpenRoot(root)
+	checkout, err := os.OpenRoot(dir)
 	if err != nil {
 		return false, err
 	}
 	defer checkout.Close()
 	r := relocator{builtAt: folder, checkout: root}
-	if r.output, err = checkout.OpenRoot("." + strings.TrimPrefix(folder, root)); err != nil {
+	if r.output, err = checkout.OpenRoot(inside); err != nil {
 		return false, err
 	}
 	defer r.output.Close()

@@ -39,7 +39,7 @@ func (a attempt) fetchSubmodule(ctx context.Context, parent workTree, sub submod
 	if err != nil {
 		return a.notFetched(ctx, what, err)
 	}
-	m := a.tree.mirror.submoduleMirror(from.address)
+	m := a.place.mirror.submoduleMirror(from.address)
 	tree := workTree{checkout{filepath.Join(parent.dir, sub.path), m, parent.account}, from, sub.object, path + "/", parent.depth + 1}
 	if err = m.obtainFrom(ctx, from, sub.object); err != nil {
 		return a.notFetched(ctx, what, err)

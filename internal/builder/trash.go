@@ -1,11 +1,17 @@
 package builder
 
 import (
+	"context"
 	"crypto/rand"
 	"os"
 	"path/filepath"
 	"sync/atomic"
+
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
+
+// maxTrashPerJob is how many folders may await removal before new checkouts wait. A job leaves two at most.
+const maxTrashPerJob = 4
 
 // trash removes folders in the background, since a large tree takes longer to remove than to check out.
 type trash struct {
@@ -37,4 +43,10 @@ func (t *trash) discard(path string) {
 		defer t.pending.Add(-1)
 		removeTree(moved)
 	}()
+}
+
+// awaitAtMost keeps trees from being made faster than they can be removed.
+func (t *trash) awaitAtMost(ctx context.Context, folders int) {
+	for int(t.pending.Load()) > folders && wait.Sleep(ctx, lookEvery) {
+	}
 }

@@ -50,8 +50,8 @@ func (n *Namespaces) addTo(reaper *syscall.SysProcAttr) {
 
 // mount runs in the reaper, which is the first process of the new namespaces.
 func (n *Namespaces) mount() error {
-	if err := syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_SLAVE, ""); err != nil {
-		return fmt.Errorf("keeping the sandbox's mounts from the machine: %w", err)
+	if err := keepMountsFromMachine(); err != nil {
+		return err
 	}
 	if err := syscall.Mount("proc", "/proc", "proc", syscall.MS_NOSUID|syscall.MS_NODEV|syscall.MS_NOEXEC, ""); err != nil {
 		return fmt.Errorf("mounting /proc: %w", err)
@@ -75,6 +75,13 @@ func (n *Namespaces) mount() error {
 	}
 	if n.ReadOnly {
 		return n.protect()
+	}
+	return nil
+}
+
+func keepMountsFromMachine() error {
+	if err := syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_SLAVE, ""); err != nil {
+		return fmt.Errorf("keeping the sandbox's mounts from the machine: %w", err)
 	}
 	return nil
 }

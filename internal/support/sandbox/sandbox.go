@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -32,6 +33,14 @@ type Command struct {
 	Namespaces *Namespaces
 	// Files, if set, limits which files the command can open. That needs no root. See CheckLandlock.
 	Files *Files
+
+	view *View
+}
+
+// In returns the command as one that sees a view, which may be nil. The view's folder is mounted last, so Namespaces never hides it.
+func (c Command) In(view *View) Command {
+	c.view = view
+	return c
 }
 
 // An ExitError says that the command ran and did not exit with 0.
@@ -58,6 +67,11 @@ func (c Command) Run(ctx context.Context, stdin io.Reader, stdout, stderr io.Wri
 			return err
 		}
 	}
+	if c.view != nil && c.Namespaces != nil {
+		own := *c.Namespaces
+		own.Mounts = append(slices.Clone(own.Mounts), Mount{Source: c.view.at, Target: c.view.at, Create: true, Writable: true})
+		c.Namespaces = &own
+	}
 	// One socket carries the command to the reaper, and the report back. The reaper stops when that socket is closed,
 	// so it also stops when this process dies.
 	pair, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
@@ -78,7 +92,7 @@ func (c Command) Run(ctx context.Context, stdin io.Reader, stdout, stderr io.Wri
 	}
 	reaper.Cancel = func() error { return syscall.Shutdown(pair[0], syscall.SHUT_WR) }
 	reaper.WaitDelay = stopWait
-	err = reaper.Start()
+	err = c.view.Do(reaper.Start)
 	theirs.Close()
 	if err != nil {
 		return fmt.Errorf("starting the sandbox: %w", err)
