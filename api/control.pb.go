@@ -8324,9 +8324,11 @@ type ClaimCommitResponse struct {
 	// What is to be built. For a round it is a later position than the commit's own.
 	Tree *Tree `protobuf:"bytes,520,opt,name=tree,proto3" json:"tree,omitempty"`
 	// Names the claim: the commit, and its tree or its round.
-	Job           string `protobuf:"bytes,521,opt,name=job,proto3" json:"job,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Job string `protobuf:"bytes,521,opt,name=job,proto3" json:"job,omitempty"`
+	// The builds must not use the cache that builders share, since a wrong entry there would fail a sound commit on every builder.
+	WithoutSharedCache bool `protobuf:"varint,9500,opt,name=without_shared_cache,json=withoutSharedCache,proto3" json:"without_shared_cache,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClaimCommitResponse) Reset() {
@@ -8421,6 +8423,13 @@ func (x *ClaimCommitResponse) GetJob() string {
 		return x.Job
 	}
 	return ""
+}
+
+func (x *ClaimCommitResponse) GetWithoutSharedCache() bool {
+	if x != nil {
+		return x.WithoutSharedCache
+	}
+	return false
 }
 
 // What one commit did to a branch.
@@ -9856,7 +9865,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
-	"backoff_ms\x18\x04 \x01(\x03R\tbackoffMs\"\x93\x03\n" +
+	"backoff_ms\x18\x04 \x01(\x03R\tbackoffMs\"\xc6\x03\n" +
 	"\x13ClaimCommitResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12)\n" +
@@ -9866,7 +9875,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0fpublish_control\x18\x16 \x01(\bR\x0epublishControl\x12@\n" +
 	"\x11control_leave_out\x18\x17 \x03(\v2\x14.fleetwave.v1.ChangeR\x0fcontrolLeaveOut\x12'\n" +
 	"\x04tree\x18\x88\x04 \x01(\v2\x12.fleetwave.v1.TreeR\x04tree\x12\x11\n" +
-	"\x03job\x18\x89\x04 \x01(\tR\x03job\"8\n" +
+	"\x03job\x18\x89\x04 \x01(\tR\x03job\x121\n" +
+	"\x14without_shared_cache\x18\x9cJ \x01(\bR\x12withoutSharedCache\"8\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\tR\x06before\"R\n" +

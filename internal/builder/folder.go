@@ -103,11 +103,12 @@ func (b *builder) removeUnusedFolders(listed map[string]*api.GetServiceResponse)
 // that each service had up to version 0.4.0.
 var leftovers = []string{"*/checkout-*", "*/job-*", "*/sources-*", "[^" + repositoryPrefix + "]*/mirror.git", "[^" + repositoryPrefix + "]*/submodules"}
 
-func (b *builder) discardLeftovers() {
-	for _, pattern := range leftovers {
-		found, _ := fs.Glob(os.DirFS(b.dir), pattern)
-		for _, name := range found {
-			b.trash.discard(filepath.Join(b.dir, name))
+// discardMatches removes what a pattern matches in the services' and the repositories' folders, unless it has a certain name.
+func (b *builder) discardMatches(pattern, except string) {
+	found, _ := fs.Glob(os.DirFS(b.dir), pattern)
+	for _, path := range found {
+		if filepath.Base(path) != except {
+			b.trash.discard(filepath.Join(b.dir, path))
 		}
 	}
 }

@@ -23,3 +23,10 @@ func (f *counters) measure(p *metrics.Scrape) {
 		p.Unhealthy("connected to no leader")
 	}
 }
+
+func (c *sharedCache) measure(p *metrics.Scrape) {
+	const reads = "Reads of the cache that builders share."
+	p.Counter("builder_cache_reads_total", reads, c.gateway.Hits.Load(), "result", "hit")
+	p.Counter("builder_cache_reads_total", reads, c.gateway.Misses.Load(), "result", "miss")
+	p.Counter("builder_cache_failures_total", "Reads and writes at which that cache's server failed.", c.gateway.Failures.Load())
+}

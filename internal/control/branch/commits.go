@@ -502,6 +502,8 @@ func (br *Branch) BuildJob(job judge.Job) *api.ClaimCommitResponse {
 	if round := job.Round; round != nil {
 		claim.Tree, claim.Control, claim.ControlLeaveOut = round.Suspect.Tree, round.Control.Tree.Commit, changes(round.Control.Tree)
 		claim.PublishControl = round.OnHosts
+		// Later commits wait for the first round, so that must be quick. A revert needs a second.
+		claim.WithoutSharedCache = round.Number > 1
 	} else if job.IsProbe {
 		br.describeProbe(claim)
 	}
