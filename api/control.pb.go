@@ -27,6 +27,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Bottleneck int32
+
+const (
+	Bottleneck_BOTTLENECK_UNSPECIFIED Bottleneck = 0
+	Bottleneck_BOTTLENECK_DISK        Bottleneck = 1
+	// The host's own link, or the peers that it fetches from.
+	Bottleneck_BOTTLENECK_LINK      Bottleneck = 2
+	Bottleneck_BOTTLENECK_PROCESSOR Bottleneck = 3
+)
+
+// Enum value maps for Bottleneck.
+var (
+	Bottleneck_name = map[int32]string{
+		0: "BOTTLENECK_UNSPECIFIED",
+		1: "BOTTLENECK_DISK",
+		2: "BOTTLENECK_LINK",
+		3: "BOTTLENECK_PROCESSOR",
+	}
+	Bottleneck_value = map[string]int32{
+		"BOTTLENECK_UNSPECIFIED": 0,
+		"BOTTLENECK_DISK":        1,
+		"BOTTLENECK_LINK":        2,
+		"BOTTLENECK_PROCESSOR":   3,
+	}
+)
+
+func (x Bottleneck) Enum() *Bottleneck {
+	p := new(Bottleneck)
+	*p = x
+	return p
+}
+
+func (x Bottleneck) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Bottleneck) Descriptor() protoreflect.EnumDescriptor {
+	return file_control_proto_enumTypes[0].Descriptor()
+}
+
+func (Bottleneck) Type() protoreflect.EnumType {
+	return &file_control_proto_enumTypes[0]
+}
+
+func (x Bottleneck) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Bottleneck.Descriptor instead.
+func (Bottleneck) EnumDescriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{0}
+}
+
 type SteerRequest_Action int32
 
 const (
@@ -69,11 +122,11 @@ func (x SteerRequest_Action) String() string {
 }
 
 func (SteerRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_control_proto_enumTypes[0].Descriptor()
+	return file_control_proto_enumTypes[1].Descriptor()
 }
 
 func (SteerRequest_Action) Type() protoreflect.EnumType {
-	return &file_control_proto_enumTypes[0]
+	return &file_control_proto_enumTypes[1]
 }
 
 func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
@@ -135,11 +188,11 @@ func (x ChangeNodeRequest_Action) String() string {
 }
 
 func (ChangeNodeRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_control_proto_enumTypes[1].Descriptor()
+	return file_control_proto_enumTypes[2].Descriptor()
 }
 
 func (ChangeNodeRequest_Action) Type() protoreflect.EnumType {
-	return &file_control_proto_enumTypes[1]
+	return &file_control_proto_enumTypes[2]
 }
 
 func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
@@ -191,11 +244,11 @@ func (x ChangeControllerRequest_Action) String() string {
 }
 
 func (ChangeControllerRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_control_proto_enumTypes[2].Descriptor()
+	return file_control_proto_enumTypes[3].Descriptor()
 }
 
 func (ChangeControllerRequest_Action) Type() protoreflect.EnumType {
-	return &file_control_proto_enumTypes[2]
+	return &file_control_proto_enumTypes[3]
 }
 
 func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
@@ -4548,8 +4601,14 @@ type ChangeNodeRequest struct {
 	Action ChangeNodeRequest_Action `protobuf:"varint,3,opt,name=action,proto3,enum=fleetwave.v1.ChangeNodeRequest_Action" json:"action,omitempty"`
 	Reason string                   `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// For ACTION_LABEL.
-	SetLabels     map[string]string `protobuf:"bytes,160,rep,name=set_labels,json=setLabels,proto3" json:"set_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	RemoveLabels  []string          `protobuf:"bytes,161,rep,name=remove_labels,json=removeLabels,proto3" json:"remove_labels,omitempty"`
+	SetLabels    map[string]string `protobuf:"bytes,160,rep,name=set_labels,json=setLabels,proto3" json:"set_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RemoveLabels []string          `protobuf:"bytes,161,rep,name=remove_labels,json=removeLabels,proto3" json:"remove_labels,omitempty"`
+	// For ACTION_EXCLUDE and ACTION_INCLUDE, in place of name: the hosts that match when the order is carried out.
+	Hosts *Selector `protobuf:"bytes,9300,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// For ACTION_EXCLUDE: only ACTION_INCLUDE ends the exclusion. Otherwise it also ends once a host has been away and is back.
+	UntilIncluded bool `protobuf:"varint,9301,opt,name=until_included,json=untilIncluded,proto3" json:"until_included,omitempty"`
+	// For ACTION_EXCLUDE with hosts: go ahead even if most of some service's hosts would then be out of the count.
+	Confirmed     bool `protobuf:"varint,9302,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4624,6 +4683,27 @@ func (x *ChangeNodeRequest) GetRemoveLabels() []string {
 		return x.RemoveLabels
 	}
 	return nil
+}
+
+func (x *ChangeNodeRequest) GetHosts() *Selector {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *ChangeNodeRequest) GetUntilIncluded() bool {
+	if x != nil {
+		return x.UntilIncluded
+	}
+	return false
+}
+
+func (x *ChangeNodeRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
 }
 
 type RevokeTokensRequest struct {
@@ -6188,7 +6268,11 @@ type ServiceStatus struct {
 	StableWithout   []string `protobuf:"bytes,8700,rep,name=stable_without,json=stableWithout,proto3" json:"stable_without,omitempty"`
 	StableBuiltFrom string   `protobuf:"bytes,8701,opt,name=stable_built_from,json=stableBuiltFrom,proto3" json:"stable_built_from,omitempty"`
 	// Set while builders or canaries are too few for the rate of its commits.
-	Shortage      *Shortage `protobuf:"bytes,9200,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	Shortage *Shortage `protobuf:"bytes,9200,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	// If more hosts are silent or gone than a success can do without: the orders that would take them out of the count. There are 10 at most.
+	Absentees []*Absentees `protobuf:"bytes,9300,rep,name=absentees,proto3" json:"absentees,omitempty"`
+	// The hosts that are far behind the others in the running rollout.
+	Stragglers    []*Stragglers `protobuf:"bytes,9301,rep,name=stragglers,proto3" json:"stragglers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6552,6 +6636,20 @@ func (x *ServiceStatus) GetShortage() *Shortage {
 	return nil
 }
 
+func (x *ServiceStatus) GetAbsentees() []*Absentees {
+	if x != nil {
+		return x.Absentees
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetStragglers() []*Stragglers {
+	if x != nil {
+		return x.Stragglers
+	}
+	return nil
+}
+
 // Whether a service is up, whichever releases its hosts run. It is about the hosts that count, in every stage.
 type ServiceHealth struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -6882,6 +6980,142 @@ func (x *SomeHosts) GetNames() []string {
 	return nil
 }
 
+// Hosts that are silent or gone, and that one order can exclude.
+type Absentees struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It names a region, some racks of a region, or hosts.
+	Selector *Selector `protobuf:"bytes,1,opt,name=selector,proto3" json:"selector,omitempty"`
+	// How many of them the service counts.
+	Count uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// The order needs ChangeNodeRequest.confirmed for this service.
+	AreMost       bool `protobuf:"varint,3,opt,name=are_most,json=areMost,proto3" json:"are_most,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Absentees) Reset() {
+	*x = Absentees{}
+	mi := &file_control_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Absentees) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Absentees) ProtoMessage() {}
+
+func (x *Absentees) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Absentees.ProtoReflect.Descriptor instead.
+func (*Absentees) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *Absentees) GetSelector() *Selector {
+	if x != nil {
+		return x.Selector
+	}
+	return nil
+}
+
+func (x *Absentees) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Absentees) GetAreMost() bool {
+	if x != nil {
+		return x.AreMost
+	}
+	return false
+}
+
+// Hosts that have yet to fetch or start a build, although most others did so some time ago.
+type Stragglers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hosts *SomeHosts             `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// They hold the build, and have yet to start it.
+	HoldBuild bool `protobuf:"varint,2,opt,name=hold_build,json=holdBuild,proto3" json:"hold_build,omitempty"`
+	// What they say that they mostly wait for.
+	Bottleneck Bottleneck `protobuf:"varint,3,opt,name=bottleneck,proto3,enum=fleetwave.v1.Bottleneck" json:"bottleneck,omitempty"`
+	// The rule ignore_slow has taken them out of the count.
+	Ignored       bool `protobuf:"varint,4,opt,name=ignored,proto3" json:"ignored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stragglers) Reset() {
+	*x = Stragglers{}
+	mi := &file_control_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stragglers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stragglers) ProtoMessage() {}
+
+func (x *Stragglers) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stragglers.ProtoReflect.Descriptor instead.
+func (*Stragglers) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *Stragglers) GetHosts() *SomeHosts {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Stragglers) GetHoldBuild() bool {
+	if x != nil {
+		return x.HoldBuild
+	}
+	return false
+}
+
+func (x *Stragglers) GetBottleneck() Bottleneck {
+	if x != nil {
+		return x.Bottleneck
+	}
+	return Bottleneck_BOTTLENECK_UNSPECIFIED
+}
+
+func (x *Stragglers) GetIgnored() bool {
+	if x != nil {
+		return x.Ignored
+	}
+	return false
+}
+
 type StageStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -6906,7 +7140,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6918,7 +7152,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6931,7 +7165,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *StageStatus) GetName() string {
@@ -7027,7 +7261,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7039,7 +7273,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7052,7 +7286,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -7145,7 +7379,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7157,7 +7391,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7170,7 +7404,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -7220,7 +7454,7 @@ type Shortage struct {
 
 func (x *Shortage) Reset() {
 	*x = Shortage{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7232,7 +7466,7 @@ func (x *Shortage) String() string {
 func (*Shortage) ProtoMessage() {}
 
 func (x *Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7245,7 +7479,7 @@ func (x *Shortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
 func (*Shortage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Shortage) GetCommitsPerHour() uint32 {
@@ -7319,7 +7553,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7331,7 +7565,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7344,7 +7578,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -7391,7 +7625,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7403,7 +7637,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7416,7 +7650,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -7480,7 +7714,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7492,7 +7726,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7505,7 +7739,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -7546,7 +7780,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7558,7 +7792,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7571,7 +7805,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -7596,17 +7830,19 @@ type Flow struct {
 	// Plain bytes of the build that are on disk.
 	DoneBytes int64 `protobuf:"varint,3,opt,name=done_bytes,json=doneBytes,proto3" json:"done_bytes,omitempty"`
 	// Bytes received, by source.
-	RackBytes     int64 `protobuf:"varint,4,opt,name=rack_bytes,json=rackBytes,proto3" json:"rack_bytes,omitempty"`
-	RegionBytes   int64 `protobuf:"varint,5,opt,name=region_bytes,json=regionBytes,proto3" json:"region_bytes,omitempty"`
-	WanBytes      int64 `protobuf:"varint,6,opt,name=wan_bytes,json=wanBytes,proto3" json:"wan_bytes,omitempty"`
-	StoreBytes    int64 `protobuf:"varint,7,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
+	RackBytes   int64 `protobuf:"varint,4,opt,name=rack_bytes,json=rackBytes,proto3" json:"rack_bytes,omitempty"`
+	RegionBytes int64 `protobuf:"varint,5,opt,name=region_bytes,json=regionBytes,proto3" json:"region_bytes,omitempty"`
+	WanBytes    int64 `protobuf:"varint,6,opt,name=wan_bytes,json=wanBytes,proto3" json:"wan_bytes,omitempty"`
+	StoreBytes  int64 `protobuf:"varint,7,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
+	// Within a host only: what its work on the build is waiting for at this moment.
+	WaitsFor      Bottleneck `protobuf:"varint,9300,opt,name=waits_for,json=waitsFor,proto3,enum=fleetwave.v1.Bottleneck" json:"waits_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7618,7 +7854,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7631,7 +7867,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Flow) GetBuild() string {
@@ -7683,6 +7919,13 @@ func (x *Flow) GetStoreBytes() int64 {
 	return 0
 }
 
+func (x *Flow) GetWaitsFor() Bottleneck {
+	if x != nil {
+		return x.WaitsFor
+	}
+	return Bottleneck_BOTTLENECK_UNSPECIFIED
+}
+
 type EnrolRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	TokenSecret []byte                 `protobuf:"bytes,1,opt,name=token_secret,json=tokenSecret,proto3" json:"token_secret,omitempty"`
@@ -7696,7 +7939,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7708,7 +7951,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7721,7 +7964,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -7755,7 +7998,7 @@ type IntroduceRequest struct {
 
 func (x *IntroduceRequest) Reset() {
 	*x = IntroduceRequest{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7767,7 +8010,7 @@ func (x *IntroduceRequest) String() string {
 func (*IntroduceRequest) ProtoMessage() {}
 
 func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7780,7 +8023,7 @@ func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceRequest.ProtoReflect.Descriptor instead.
 func (*IntroduceRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *IntroduceRequest) GetCertificate() []byte {
@@ -7800,7 +8043,7 @@ type IntroduceResponse struct {
 
 func (x *IntroduceResponse) Reset() {
 	*x = IntroduceResponse{}
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7812,7 +8055,7 @@ func (x *IntroduceResponse) String() string {
 func (*IntroduceResponse) ProtoMessage() {}
 
 func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7825,7 +8068,7 @@ func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceResponse.ProtoReflect.Descriptor instead.
 func (*IntroduceResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{92}
+	return file_control_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *IntroduceResponse) GetOffRecord() []byte {
@@ -7845,7 +8088,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7857,7 +8100,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7870,7 +8113,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{93}
+	return file_control_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -7897,7 +8140,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7909,7 +8152,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7922,7 +8165,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{94}
+	return file_control_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -7968,7 +8211,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7980,7 +8223,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7993,7 +8236,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{95}
+	return file_control_proto_rawDescGZIP(), []int{97}
 }
 
 type GetRosterRequest struct {
@@ -8004,7 +8247,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8016,7 +8259,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8029,7 +8272,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{96}
+	return file_control_proto_rawDescGZIP(), []int{98}
 }
 
 type ObserveCommitsRequest struct {
@@ -8055,7 +8298,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8067,7 +8310,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8080,7 +8323,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{97}
+	return file_control_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -8166,7 +8409,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8178,7 +8421,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8191,7 +8434,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{98}
+	return file_control_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -8251,7 +8494,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8263,7 +8506,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8276,7 +8519,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{99}
+	return file_control_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Setback) GetCommit() string {
@@ -8333,7 +8576,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8345,7 +8588,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8358,7 +8601,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{100}
+	return file_control_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -8444,7 +8687,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8456,7 +8699,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8469,7 +8712,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{101}
+	return file_control_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *Change) GetCommit() string {
@@ -8496,7 +8739,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8508,7 +8751,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8521,7 +8764,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{102}
+	return file_control_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -8563,7 +8806,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[103]
+	mi := &file_control_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8575,7 +8818,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[103]
+	mi := &file_control_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8588,7 +8831,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{103}
+	return file_control_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -8706,7 +8949,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[104]
+	mi := &file_control_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8718,7 +8961,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[104]
+	mi := &file_control_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8731,7 +8974,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{104}
+	return file_control_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -8810,7 +9053,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[105]
+	mi := &file_control_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8822,7 +9065,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[105]
+	mi := &file_control_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8835,7 +9078,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{105}
+	return file_control_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -8894,7 +9137,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[106]
+	mi := &file_control_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8906,7 +9149,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[106]
+	mi := &file_control_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8919,7 +9162,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{106}
+	return file_control_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -8973,7 +9216,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[107]
+	mi := &file_control_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8985,7 +9228,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[107]
+	mi := &file_control_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8998,7 +9241,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{107}
+	return file_control_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -9493,7 +9736,7 @@ const file_control_proto_rawDesc = "" +
 	"\bfailures\x18\a \x01(\rR\bfailures\x12!\n" +
 	"\foverdue_from\x18\x14 \x01(\tR\voverdueFrom\x12\x17\n" +
 	"\x06killed\x18\xec\x04 \x01(\bR\x06killed\x12,\n" +
-	"\x11serves_unrecorded\x18\xd4/ \x01(\bR\x10servesUnrecorded\"\xe0\x03\n" +
+	"\x11serves_unrecorded\x18\xd4/ \x01(\bR\x10servesUnrecorded\"\xd6\x04\n" +
 	"\x11ChangeNodeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12>\n" +
@@ -9501,7 +9744,10 @@ const file_control_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12N\n" +
 	"\n" +
 	"set_labels\x18\xa0\x01 \x03(\v2..fleetwave.v1.ChangeNodeRequest.SetLabelsEntryR\tsetLabels\x12$\n" +
-	"\rremove_labels\x18\xa1\x01 \x03(\tR\fremoveLabels\x1a<\n" +
+	"\rremove_labels\x18\xa1\x01 \x03(\tR\fremoveLabels\x12-\n" +
+	"\x05hosts\x18\xd4H \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12&\n" +
+	"\x0euntil_included\x18\xd5H \x01(\bR\runtilIncluded\x12\x1d\n" +
+	"\tconfirmed\x18\xd6H \x01(\bR\tconfirmed\x1a<\n" +
 	"\x0eSetLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x98\x01\n" +
@@ -9651,7 +9897,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xc9\x0f\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xbc\x10\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -9707,7 +9953,11 @@ const file_control_proto_rawDesc = "" +
 	"\fheld_commits\x18\x89\x04 \x01(\rR\vheldCommits\x12&\n" +
 	"\x0estable_without\x18\xfcC \x03(\tR\rstableWithout\x12+\n" +
 	"\x11stable_built_from\x18\xfdC \x01(\tR\x0fstableBuiltFrom\x123\n" +
-	"\bshortage\x18\xf0G \x01(\v2\x16.fleetwave.v1.ShortageR\bshortage\"\xc9\x03\n" +
+	"\bshortage\x18\xf0G \x01(\v2\x16.fleetwave.v1.ShortageR\bshortage\x126\n" +
+	"\tabsentees\x18\xd4H \x03(\v2\x17.fleetwave.v1.AbsenteesR\tabsentees\x129\n" +
+	"\n" +
+	"stragglers\x18\xd5H \x03(\v2\x18.fleetwave.v1.StragglersR\n" +
+	"stragglers\"\xc9\x03\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -9733,7 +9983,20 @@ const file_control_proto_rawDesc = "" +
 	"\x0efailed_to_stop\x18\xa4? \x01(\v2\x17.fleetwave.v1.SomeHostsR\ffailedToStop\"7\n" +
 	"\tSomeHosts\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xe8\x02\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"p\n" +
+	"\tAbsentees\x122\n" +
+	"\bselector\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\bselector\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x19\n" +
+	"\bare_most\x18\x03 \x01(\bR\aareMost\"\xae\x01\n" +
+	"\n" +
+	"Stragglers\x12-\n" +
+	"\x05hosts\x18\x01 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x05hosts\x12\x1d\n" +
+	"\n" +
+	"hold_build\x18\x02 \x01(\bR\tholdBuild\x128\n" +
+	"\n" +
+	"bottleneck\x18\x03 \x01(\x0e2\x18.fleetwave.v1.BottleneckR\n" +
+	"bottleneck\x12\x18\n" +
+	"\aignored\x18\x04 \x01(\bR\aignored\"\xe8\x02\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12!\n" +
@@ -9798,7 +10061,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"RackStatus\x12\x12\n" +
 	"\x04rack\x18\x01 \x01(\tR\x04rack\x12,\n" +
-	"\x06counts\x18\x02 \x01(\v2\x14.fleetwave.v1.CountsR\x06counts\"\xd3\x01\n" +
+	"\x06counts\x18\x02 \x01(\v2\x14.fleetwave.v1.CountsR\x06counts\"\x8b\x02\n" +
 	"\x04Flow\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1d\n" +
@@ -9809,7 +10072,8 @@ const file_control_proto_rawDesc = "" +
 	"\fregion_bytes\x18\x05 \x01(\x03R\vregionBytes\x12\x1b\n" +
 	"\twan_bytes\x18\x06 \x01(\x03R\bwanBytes\x12\x1f\n" +
 	"\vstore_bytes\x18\a \x01(\x03R\n" +
-	"storeBytes\"w\n" +
+	"storeBytes\x126\n" +
+	"\twaits_for\x18\xd4H \x01(\x0e2\x18.fleetwave.v1.BottleneckR\bwaitsFor\"w\n" +
 	"\fEnrolRequest\x12!\n" +
 	"\ftoken_secret\x18\x01 \x01(\fR\vtokenSecret\x12&\n" +
 	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x1c\n" +
@@ -9938,7 +10202,13 @@ const file_control_proto_rawDesc = "" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\x12&\n" +
 	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith\x12(\n" +
 	"\x0fcommands_digest\x18\x9c1 \x01(\tR\x0ecommandsDigest\x12\x19\n" +
-	"\aoverdue\x18\xd0A \x01(\bR\aoverdue2\xca\x1b\n" +
+	"\aoverdue\x18\xd0A \x01(\bR\aoverdue*l\n" +
+	"\n" +
+	"Bottleneck\x12\x1a\n" +
+	"\x16BOTTLENECK_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fBOTTLENECK_DISK\x10\x01\x12\x13\n" +
+	"\x0fBOTTLENECK_LINK\x10\x02\x12\x18\n" +
+	"\x14BOTTLENECK_PROCESSOR\x10\x032\xca\x1b\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -10030,413 +10300,423 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 120)
+var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 122)
 var file_control_proto_goTypes = []any{
-	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
-	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
-	(ChangeControllerRequest_Action)(0), // 2: fleetwave.v1.ChangeControllerRequest.Action
-	(*Done)(nil),                        // 3: fleetwave.v1.Done
-	(*ApplyServiceRequest)(nil),         // 4: fleetwave.v1.ApplyServiceRequest
-	(*ApplyServiceResponse)(nil),        // 5: fleetwave.v1.ApplyServiceResponse
-	(*GetKeyUseRequest)(nil),            // 6: fleetwave.v1.GetKeyUseRequest
-	(*GetKeyUseResponse)(nil),           // 7: fleetwave.v1.GetKeyUseResponse
-	(*SetSecretRequest)(nil),            // 8: fleetwave.v1.SetSecretRequest
-	(*SetSecretResponse)(nil),           // 9: fleetwave.v1.SetSecretResponse
-	(*Secret)(nil),                      // 10: fleetwave.v1.Secret
-	(*ListSecretsRequest)(nil),          // 11: fleetwave.v1.ListSecretsRequest
-	(*ListSecretsResponse)(nil),         // 12: fleetwave.v1.ListSecretsResponse
-	(*DeleteSecretRequest)(nil),         // 13: fleetwave.v1.DeleteSecretRequest
-	(*FetchSecretsRequest)(nil),         // 14: fleetwave.v1.FetchSecretsRequest
-	(*FetchSecretsResponse)(nil),        // 15: fleetwave.v1.FetchSecretsResponse
-	(*ServiceOrder)(nil),                // 16: fleetwave.v1.ServiceOrder
-	(*GetServiceRequest)(nil),           // 17: fleetwave.v1.GetServiceRequest
-	(*GetServiceResponse)(nil),          // 18: fleetwave.v1.GetServiceResponse
-	(*BarredBuild)(nil),                 // 19: fleetwave.v1.BarredBuild
-	(*GoalView)(nil),                    // 20: fleetwave.v1.GoalView
-	(*PendingSettings)(nil),             // 21: fleetwave.v1.PendingSettings
-	(*ListServicesRequest)(nil),         // 22: fleetwave.v1.ListServicesRequest
-	(*ListServicesResponse)(nil),        // 23: fleetwave.v1.ListServicesResponse
-	(*RegisterBuildRequest)(nil),        // 24: fleetwave.v1.RegisterBuildRequest
-	(*RegisterBuildResponse)(nil),       // 25: fleetwave.v1.RegisterBuildResponse
-	(*BuildSignature)(nil),              // 26: fleetwave.v1.BuildSignature
-	(*GetStoresToAvoidRequest)(nil),     // 27: fleetwave.v1.GetStoresToAvoidRequest
-	(*GetStoresToAvoidResponse)(nil),    // 28: fleetwave.v1.GetStoresToAvoidResponse
-	(*GetBuildRequest)(nil),             // 29: fleetwave.v1.GetBuildRequest
-	(*StartRolloutRequest)(nil),         // 30: fleetwave.v1.StartRolloutRequest
-	(*GetRolloutRequest)(nil),           // 31: fleetwave.v1.GetRolloutRequest
-	(*ListRolloutsRequest)(nil),         // 32: fleetwave.v1.ListRolloutsRequest
-	(*ListRolloutsResponse)(nil),        // 33: fleetwave.v1.ListRolloutsResponse
-	(*FindTargetRequest)(nil),           // 34: fleetwave.v1.FindTargetRequest
-	(*FindTargetResponse)(nil),          // 35: fleetwave.v1.FindTargetResponse
-	(*OrderTarget)(nil),                 // 36: fleetwave.v1.OrderTarget
-	(*RollbackRequest)(nil),             // 37: fleetwave.v1.RollbackRequest
-	(*ApproveRequest)(nil),              // 38: fleetwave.v1.ApproveRequest
-	(*LiftBarRequest)(nil),              // 39: fleetwave.v1.LiftBarRequest
-	(*SteerRequest)(nil),                // 40: fleetwave.v1.SteerRequest
-	(*GetCommitRequest)(nil),            // 41: fleetwave.v1.GetCommitRequest
-	(*GetCommitResponse)(nil),           // 42: fleetwave.v1.GetCommitResponse
-	(*CommitInStage)(nil),               // 43: fleetwave.v1.CommitInStage
-	(*PublishRequest)(nil),              // 44: fleetwave.v1.PublishRequest
-	(*CommitOrder)(nil),                 // 45: fleetwave.v1.CommitOrder
-	(*RebuildRequest)(nil),              // 46: fleetwave.v1.RebuildRequest
-	(*ListCommitsRequest)(nil),          // 47: fleetwave.v1.ListCommitsRequest
-	(*CommitTimes)(nil),                 // 48: fleetwave.v1.CommitTimes
-	(*ListCommitsResponse)(nil),         // 49: fleetwave.v1.ListCommitsResponse
-	(*ListCanaryRunsRequest)(nil),       // 50: fleetwave.v1.ListCanaryRunsRequest
-	(*ListCanaryRunsResponse)(nil),      // 51: fleetwave.v1.ListCanaryRunsResponse
-	(*ListHostsRequest)(nil),            // 52: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 53: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 54: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 55: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 56: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 57: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 58: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 59: fleetwave.v1.CreateTokenResponse
-	(*FinishUpgradeRequest)(nil),        // 60: fleetwave.v1.FinishUpgradeRequest
-	(*SetLimitsRequest)(nil),            // 61: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 62: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 63: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 64: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 65: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 66: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 67: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 68: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 69: fleetwave.v1.KeysRequest
-	(*HandOverRequest)(nil),             // 70: fleetwave.v1.HandOverRequest
-	(*BackupRequest)(nil),               // 71: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 72: fleetwave.v1.BackupPart
-	(*SetRecoveryKeyRequest)(nil),       // 73: fleetwave.v1.SetRecoveryKeyRequest
-	(*KeepRequest)(nil),                 // 74: fleetwave.v1.KeepRequest
-	(*RestoreResponse)(nil),             // 75: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 76: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 77: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 78: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 79: fleetwave.v1.ServiceStatus
-	(*ServiceHealth)(nil),               // 80: fleetwave.v1.ServiceHealth
-	(*KeptPrograms)(nil),                // 81: fleetwave.v1.KeptPrograms
-	(*OldPrograms)(nil),                 // 82: fleetwave.v1.OldPrograms
-	(*SomeHosts)(nil),                   // 83: fleetwave.v1.SomeHosts
-	(*StageStatus)(nil),                 // 84: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 85: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 86: fleetwave.v1.CanaryStatus
-	(*Shortage)(nil),                    // 87: fleetwave.v1.Shortage
-	(*OverdueHosts)(nil),                // 88: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 89: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 90: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 91: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 92: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 93: fleetwave.v1.EnrolRequest
-	(*IntroduceRequest)(nil),            // 94: fleetwave.v1.IntroduceRequest
-	(*IntroduceResponse)(nil),           // 95: fleetwave.v1.IntroduceResponse
-	(*RenewRequest)(nil),                // 96: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 97: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 98: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 99: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 100: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 101: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 102: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 103: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 104: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 105: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 106: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 107: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 108: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 109: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 110: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 111: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 112: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 113: fleetwave.v1.DescribeResponse.StoresBehindEntry
-	nil,                                 // 114: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 115: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 116: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 117: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 118: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 119: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 120: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 121: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 122: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 123: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 124: fleetwave.v1.Stamp
-	(*Release)(nil),                     // 125: fleetwave.v1.Release
-	(*Selector)(nil),                    // 126: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 127: fleetwave.v1.Stage
-	(*Tree)(nil),                        // 128: fleetwave.v1.Tree
-	(*Signed)(nil),                      // 129: fleetwave.v1.Signed
-	(*Node)(nil),                        // 130: fleetwave.v1.Node
-	(*Policy)(nil),                      // 131: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 132: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 133: fleetwave.v1.Commit
-	(CommitState_Reason)(0),             // 134: fleetwave.v1.CommitState.Reason
-	(*CanaryRun)(nil),                   // 135: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 136: fleetwave.v1.Role
-	(*Limits)(nil),                      // 137: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 138: fleetwave.v1.Incident
-	(*Proposal)(nil),                    // 139: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 140: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 141: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 142: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 143: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 144: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 145: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 146: fleetwave.v1.ListProvidersResponse
+	(Bottleneck)(0),                     // 0: fleetwave.v1.Bottleneck
+	(SteerRequest_Action)(0),            // 1: fleetwave.v1.SteerRequest.Action
+	(ChangeNodeRequest_Action)(0),       // 2: fleetwave.v1.ChangeNodeRequest.Action
+	(ChangeControllerRequest_Action)(0), // 3: fleetwave.v1.ChangeControllerRequest.Action
+	(*Done)(nil),                        // 4: fleetwave.v1.Done
+	(*ApplyServiceRequest)(nil),         // 5: fleetwave.v1.ApplyServiceRequest
+	(*ApplyServiceResponse)(nil),        // 6: fleetwave.v1.ApplyServiceResponse
+	(*GetKeyUseRequest)(nil),            // 7: fleetwave.v1.GetKeyUseRequest
+	(*GetKeyUseResponse)(nil),           // 8: fleetwave.v1.GetKeyUseResponse
+	(*SetSecretRequest)(nil),            // 9: fleetwave.v1.SetSecretRequest
+	(*SetSecretResponse)(nil),           // 10: fleetwave.v1.SetSecretResponse
+	(*Secret)(nil),                      // 11: fleetwave.v1.Secret
+	(*ListSecretsRequest)(nil),          // 12: fleetwave.v1.ListSecretsRequest
+	(*ListSecretsResponse)(nil),         // 13: fleetwave.v1.ListSecretsResponse
+	(*DeleteSecretRequest)(nil),         // 14: fleetwave.v1.DeleteSecretRequest
+	(*FetchSecretsRequest)(nil),         // 15: fleetwave.v1.FetchSecretsRequest
+	(*FetchSecretsResponse)(nil),        // 16: fleetwave.v1.FetchSecretsResponse
+	(*ServiceOrder)(nil),                // 17: fleetwave.v1.ServiceOrder
+	(*GetServiceRequest)(nil),           // 18: fleetwave.v1.GetServiceRequest
+	(*GetServiceResponse)(nil),          // 19: fleetwave.v1.GetServiceResponse
+	(*BarredBuild)(nil),                 // 20: fleetwave.v1.BarredBuild
+	(*GoalView)(nil),                    // 21: fleetwave.v1.GoalView
+	(*PendingSettings)(nil),             // 22: fleetwave.v1.PendingSettings
+	(*ListServicesRequest)(nil),         // 23: fleetwave.v1.ListServicesRequest
+	(*ListServicesResponse)(nil),        // 24: fleetwave.v1.ListServicesResponse
+	(*RegisterBuildRequest)(nil),        // 25: fleetwave.v1.RegisterBuildRequest
+	(*RegisterBuildResponse)(nil),       // 26: fleetwave.v1.RegisterBuildResponse
+	(*BuildSignature)(nil),              // 27: fleetwave.v1.BuildSignature
+	(*GetStoresToAvoidRequest)(nil),     // 28: fleetwave.v1.GetStoresToAvoidRequest
+	(*GetStoresToAvoidResponse)(nil),    // 29: fleetwave.v1.GetStoresToAvoidResponse
+	(*GetBuildRequest)(nil),             // 30: fleetwave.v1.GetBuildRequest
+	(*StartRolloutRequest)(nil),         // 31: fleetwave.v1.StartRolloutRequest
+	(*GetRolloutRequest)(nil),           // 32: fleetwave.v1.GetRolloutRequest
+	(*ListRolloutsRequest)(nil),         // 33: fleetwave.v1.ListRolloutsRequest
+	(*ListRolloutsResponse)(nil),        // 34: fleetwave.v1.ListRolloutsResponse
+	(*FindTargetRequest)(nil),           // 35: fleetwave.v1.FindTargetRequest
+	(*FindTargetResponse)(nil),          // 36: fleetwave.v1.FindTargetResponse
+	(*OrderTarget)(nil),                 // 37: fleetwave.v1.OrderTarget
+	(*RollbackRequest)(nil),             // 38: fleetwave.v1.RollbackRequest
+	(*ApproveRequest)(nil),              // 39: fleetwave.v1.ApproveRequest
+	(*LiftBarRequest)(nil),              // 40: fleetwave.v1.LiftBarRequest
+	(*SteerRequest)(nil),                // 41: fleetwave.v1.SteerRequest
+	(*GetCommitRequest)(nil),            // 42: fleetwave.v1.GetCommitRequest
+	(*GetCommitResponse)(nil),           // 43: fleetwave.v1.GetCommitResponse
+	(*CommitInStage)(nil),               // 44: fleetwave.v1.CommitInStage
+	(*PublishRequest)(nil),              // 45: fleetwave.v1.PublishRequest
+	(*CommitOrder)(nil),                 // 46: fleetwave.v1.CommitOrder
+	(*RebuildRequest)(nil),              // 47: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 48: fleetwave.v1.ListCommitsRequest
+	(*CommitTimes)(nil),                 // 49: fleetwave.v1.CommitTimes
+	(*ListCommitsResponse)(nil),         // 50: fleetwave.v1.ListCommitsResponse
+	(*ListCanaryRunsRequest)(nil),       // 51: fleetwave.v1.ListCanaryRunsRequest
+	(*ListCanaryRunsResponse)(nil),      // 52: fleetwave.v1.ListCanaryRunsResponse
+	(*ListHostsRequest)(nil),            // 53: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 54: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 55: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 56: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 57: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 58: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 59: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 60: fleetwave.v1.CreateTokenResponse
+	(*FinishUpgradeRequest)(nil),        // 61: fleetwave.v1.FinishUpgradeRequest
+	(*SetLimitsRequest)(nil),            // 62: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 63: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 64: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 65: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 66: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 67: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 68: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 69: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 70: fleetwave.v1.KeysRequest
+	(*HandOverRequest)(nil),             // 71: fleetwave.v1.HandOverRequest
+	(*BackupRequest)(nil),               // 72: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 73: fleetwave.v1.BackupPart
+	(*SetRecoveryKeyRequest)(nil),       // 74: fleetwave.v1.SetRecoveryKeyRequest
+	(*KeepRequest)(nil),                 // 75: fleetwave.v1.KeepRequest
+	(*RestoreResponse)(nil),             // 76: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 77: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 78: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 79: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 80: fleetwave.v1.ServiceStatus
+	(*ServiceHealth)(nil),               // 81: fleetwave.v1.ServiceHealth
+	(*KeptPrograms)(nil),                // 82: fleetwave.v1.KeptPrograms
+	(*OldPrograms)(nil),                 // 83: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 84: fleetwave.v1.SomeHosts
+	(*Absentees)(nil),                   // 85: fleetwave.v1.Absentees
+	(*Stragglers)(nil),                  // 86: fleetwave.v1.Stragglers
+	(*StageStatus)(nil),                 // 87: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 88: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 89: fleetwave.v1.CanaryStatus
+	(*Shortage)(nil),                    // 90: fleetwave.v1.Shortage
+	(*OverdueHosts)(nil),                // 91: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 92: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 93: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 94: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 95: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 96: fleetwave.v1.EnrolRequest
+	(*IntroduceRequest)(nil),            // 97: fleetwave.v1.IntroduceRequest
+	(*IntroduceResponse)(nil),           // 98: fleetwave.v1.IntroduceResponse
+	(*RenewRequest)(nil),                // 99: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 100: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 101: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 102: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 103: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 104: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 105: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 106: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 107: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 108: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 109: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 110: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 111: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 112: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 113: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 114: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 115: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 116: fleetwave.v1.DescribeResponse.StoresBehindEntry
+	nil,                                 // 117: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 118: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 119: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 120: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 121: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 122: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 123: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 124: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 125: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 126: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 127: fleetwave.v1.Stamp
+	(*Release)(nil),                     // 128: fleetwave.v1.Release
+	(*Selector)(nil),                    // 129: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 130: fleetwave.v1.Stage
+	(*Tree)(nil),                        // 131: fleetwave.v1.Tree
+	(*Signed)(nil),                      // 132: fleetwave.v1.Signed
+	(*Node)(nil),                        // 133: fleetwave.v1.Node
+	(*Policy)(nil),                      // 134: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 135: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 136: fleetwave.v1.Commit
+	(CommitState_Reason)(0),             // 137: fleetwave.v1.CommitState.Reason
+	(*CanaryRun)(nil),                   // 138: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 139: fleetwave.v1.Role
+	(*Limits)(nil),                      // 140: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 141: fleetwave.v1.Incident
+	(*Proposal)(nil),                    // 142: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 143: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 144: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 145: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 146: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 147: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 148: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 149: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	123, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
-	21,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	21,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	124, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
-	10,  // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	111, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	123, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
-	20,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
-	21,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	84,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
-	19,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	104, // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
-	125, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	126, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	125, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	125, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	125, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	127, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
-	18,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	128, // 19: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
-	129, // 20: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	130, // 21: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	131, // 22: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	132, // 23: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	37,  // 24: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
-	40,  // 25: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
-	38,  // 26: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
-	16,  // 27: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
-	39,  // 28: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	36,  // 29: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
-	0,   // 30: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	133, // 31: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	42,  // 32: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	133, // 33: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	43,  // 34: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	83,  // 35: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	83,  // 36: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	134, // 37: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
-	87,  // 38: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
-	133, // 39: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	48,  // 40: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	135, // 41: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	126, // 42: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	54,  // 43: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	130, // 44: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	55,  // 45: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,   // 46: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	112, // 47: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	136, // 48: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	126, // 49: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	137, // 50: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	64,  // 51: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	124, // 52: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	130, // 53: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	113, // 54: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	114, // 55: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	115, // 56: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	116, // 57: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	117, // 58: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	118, // 59: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	2,   // 60: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	130, // 61: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	129, // 62: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	79,  // 63: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	124, // 64: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	132, // 65: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	89,  // 66: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	90,  // 67: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	92,  // 68: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	21,  // 69: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	88,  // 70: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	86,  // 71: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	133, // 72: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	133, // 73: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	138, // 74: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	84,  // 75: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	80,  // 76: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	83,  // 77: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	83,  // 78: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	83,  // 79: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	83,  // 80: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	133, // 81: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	87,  // 82: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
-	83,  // 83: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	83,  // 84: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	83,  // 85: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	82,  // 86: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	81,  // 87: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	83,  // 88: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	83,  // 89: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	83,  // 90: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	83,  // 91: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	83,  // 92: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	83,  // 93: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	85,  // 94: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	124, // 95: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	135, // 96: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	89,  // 97: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	92,  // 98: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	91,  // 99: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	89,  // 100: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	130, // 101: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	129, // 102: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	133, // 103: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	119, // 104: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	120, // 105: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	121, // 106: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	122, // 107: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	123, // 108: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	133, // 109: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	104, // 110: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	104, // 111: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	128, // 112: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	101, // 113: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	123, // 114: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	104, // 115: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	139, // 116: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	139, // 117: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	102, // 118: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	102, // 119: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 120: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	16,  // 121: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 122: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	22,  // 123: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	16,  // 124: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	16,  // 125: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	8,   // 126: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	11,  // 127: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	13,  // 128: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	24,  // 129: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	27,  // 130: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
-	29,  // 131: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	30,  // 132: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	31,  // 133: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	32,  // 134: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	34,  // 135: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
-	37,  // 136: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	39,  // 137: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	40,  // 138: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	38,  // 139: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	41,  // 140: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	47,  // 141: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	50,  // 142: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	46,  // 143: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	45,  // 144: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	45,  // 145: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	45,  // 146: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
-	44,  // 147: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	52,  // 148: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	56,  // 149: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	58,  // 150: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	57,  // 151: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	140, // 152: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	141, // 153: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	61,  // 154: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	60,  // 155: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
-	62,  // 156: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	6,   // 157: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	68,  // 158: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	70,  // 159: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
-	71,  // 160: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	69,  // 161: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	69,  // 162: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	73,  // 163: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
-	65,  // 164: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	67,  // 165: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	72,  // 166: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	74,  // 167: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	76,  // 168: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	77,  // 169: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	77,  // 170: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	93,  // 171: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	142, // 172: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	143, // 173: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	96,  // 174: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	99,  // 175: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	14,  // 176: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	98,  // 177: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	94,  // 178: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	100, // 179: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	101, // 180: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	108, // 181: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	110, // 182: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	105, // 183: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	107, // 184: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 185: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 186: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	18,  // 187: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	23,  // 188: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 189: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 190: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	9,   // 191: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	12,  // 192: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 193: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	25,  // 194: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	28,  // 195: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
-	144, // 196: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	132, // 197: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	132, // 198: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	33,  // 199: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	35,  // 200: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	132, // 201: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 202: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	132, // 203: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	132, // 204: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	42,  // 205: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	49,  // 206: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	51,  // 207: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 208: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 209: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	3,   // 210: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	3,   // 211: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	3,   // 212: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	53,  // 213: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	130, // 214: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	59,  // 215: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 216: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 217: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	145, // 218: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 219: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	3,   // 220: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
-	63,  // 221: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	7,   // 222: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	3,   // 223: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	3,   // 224: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
-	72,  // 225: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 226: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 227: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	3,   // 228: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
-	66,  // 229: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 230: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	75,  // 231: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	18,  // 232: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 233: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	78,  // 234: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	78,  // 235: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	97,  // 236: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	146, // 237: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	97,  // 238: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	97,  // 239: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	129, // 240: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	15,  // 241: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 242: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	95,  // 243: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	3,   // 244: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	103, // 245: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	109, // 246: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 247: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	106, // 248: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 249: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	185, // [185:250] is the sub-list for method output_type
-	120, // [120:185] is the sub-list for method input_type
-	120, // [120:120] is the sub-list for extension type_name
-	120, // [120:120] is the sub-list for extension extendee
-	0,   // [0:120] is the sub-list for field type_name
+	126, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	22,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	22,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	127, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	11,  // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
+	114, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	126, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	21,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
+	22,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	87,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	20,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
+	107, // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
+	128, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	129, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	128, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	128, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	128, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	130, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	19,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	131, // 19: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
+	132, // 20: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	133, // 21: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	134, // 22: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	135, // 23: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	38,  // 24: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
+	41,  // 25: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
+	39,  // 26: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
+	17,  // 27: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
+	40,  // 28: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	37,  // 29: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
+	1,   // 30: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	136, // 31: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	43,  // 32: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	136, // 33: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	44,  // 34: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	84,  // 35: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	84,  // 36: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
+	137, // 37: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
+	90,  // 38: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
+	136, // 39: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	49,  // 40: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	138, // 41: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	129, // 42: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	55,  // 43: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	133, // 44: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	56,  // 45: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	2,   // 46: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	115, // 47: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	129, // 48: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
+	139, // 49: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	129, // 50: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	140, // 51: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	65,  // 52: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	127, // 53: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	133, // 54: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	116, // 55: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	117, // 56: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	118, // 57: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	119, // 58: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	120, // 59: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	121, // 60: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	3,   // 61: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	133, // 62: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	132, // 63: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	80,  // 64: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	127, // 65: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	135, // 66: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	92,  // 67: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	93,  // 68: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	95,  // 69: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	22,  // 70: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	91,  // 71: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	89,  // 72: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	136, // 73: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	136, // 74: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	141, // 75: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	87,  // 76: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	81,  // 77: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	84,  // 78: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	84,  // 79: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	84,  // 80: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	84,  // 81: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	136, // 82: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	90,  // 83: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
+	85,  // 84: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
+	86,  // 85: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
+	84,  // 86: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	84,  // 87: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	84,  // 88: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	83,  // 89: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	82,  // 90: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	84,  // 91: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	84,  // 92: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	84,  // 93: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	84,  // 94: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	84,  // 95: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	84,  // 96: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	129, // 97: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
+	84,  // 98: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
+	0,   // 99: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
+	88,  // 100: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	127, // 101: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	138, // 102: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	92,  // 103: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	95,  // 104: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	94,  // 105: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	92,  // 106: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	0,   // 107: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
+	133, // 108: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	132, // 109: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	136, // 110: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	122, // 111: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	123, // 112: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	124, // 113: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	125, // 114: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	126, // 115: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	136, // 116: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	107, // 117: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	107, // 118: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	131, // 119: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	104, // 120: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	126, // 121: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	107, // 122: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	142, // 123: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	142, // 124: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	105, // 125: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	105, // 126: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	5,   // 127: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	17,  // 128: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	18,  // 129: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	23,  // 130: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	17,  // 131: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 132: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	9,   // 133: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	12,  // 134: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	14,  // 135: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	25,  // 136: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	28,  // 137: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
+	30,  // 138: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	31,  // 139: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	32,  // 140: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	33,  // 141: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	35,  // 142: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
+	38,  // 143: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	40,  // 144: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	41,  // 145: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	39,  // 146: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	42,  // 147: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	48,  // 148: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	51,  // 149: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	47,  // 150: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	46,  // 151: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 152: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 153: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	45,  // 154: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	53,  // 155: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	57,  // 156: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	59,  // 157: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	58,  // 158: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	143, // 159: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	144, // 160: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	62,  // 161: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	61,  // 162: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
+	63,  // 163: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	7,   // 164: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	69,  // 165: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	71,  // 166: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
+	72,  // 167: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	70,  // 168: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	70,  // 169: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	74,  // 170: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
+	66,  // 171: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	68,  // 172: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	73,  // 173: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	75,  // 174: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	77,  // 175: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	78,  // 176: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	78,  // 177: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	96,  // 178: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	145, // 179: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	146, // 180: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	99,  // 181: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	102, // 182: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	15,  // 183: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	101, // 184: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	97,  // 185: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	103, // 186: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	104, // 187: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	111, // 188: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	113, // 189: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	108, // 190: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	110, // 191: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	6,   // 192: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	4,   // 193: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	19,  // 194: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	24,  // 195: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	4,   // 196: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	4,   // 197: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	10,  // 198: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	13,  // 199: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	4,   // 200: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	26,  // 201: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	29,  // 202: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
+	147, // 203: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	135, // 204: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	135, // 205: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	34,  // 206: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	36,  // 207: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	135, // 208: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	4,   // 209: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	135, // 210: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	135, // 211: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	43,  // 212: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	50,  // 213: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	52,  // 214: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	4,   // 215: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	4,   // 216: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	4,   // 217: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	4,   // 218: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	4,   // 219: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	54,  // 220: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	133, // 221: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	60,  // 222: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	4,   // 223: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	4,   // 224: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	148, // 225: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	4,   // 226: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	4,   // 227: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
+	64,  // 228: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	8,   // 229: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	4,   // 230: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	4,   // 231: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
+	73,  // 232: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	4,   // 233: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	4,   // 234: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	4,   // 235: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
+	67,  // 236: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	4,   // 237: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	76,  // 238: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	19,  // 239: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	4,   // 240: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	79,  // 241: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	79,  // 242: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	100, // 243: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	149, // 244: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	100, // 245: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	100, // 246: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	132, // 247: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	16,  // 248: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	4,   // 249: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	98,  // 250: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	4,   // 251: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	106, // 252: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	112, // 253: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	4,   // 254: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	109, // 255: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	4,   // 256: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	192, // [192:257] is the sub-list for method output_type
+	127, // [127:192] is the sub-list for method input_type
+	127, // [127:127] is the sub-list for extension type_name
+	127, // [127:127] is the sub-list for extension extendee
+	0,   // [0:127] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -10461,8 +10741,8 @@ func file_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   120,
+			NumEnums:      4,
+			NumMessages:   122,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

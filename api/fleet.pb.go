@@ -212,6 +212,58 @@ func (Cause) EnumDescriptor() ([]byte, []int) {
 	return file_fleet_proto_rawDescGZIP(), []int{2}
 }
 
+type Node_ExclusionEnds int32
+
+const (
+	// An order to include the host ends it, and nothing else does.
+	Node_EXCLUSION_ENDS_UNSPECIFIED Node_ExclusionEnds = 0
+	// The host has reported ever since the order. It counts again once it has been away and is back.
+	Node_EXCLUSION_ENDS_AFTER_ABSENCE Node_ExclusionEnds = 1
+	// The host has been away, and counts again once it is back.
+	Node_EXCLUSION_ENDS_ON_RETURN Node_ExclusionEnds = 2
+)
+
+// Enum value maps for Node_ExclusionEnds.
+var (
+	Node_ExclusionEnds_name = map[int32]string{
+		0: "EXCLUSION_ENDS_UNSPECIFIED",
+		1: "EXCLUSION_ENDS_AFTER_ABSENCE",
+		2: "EXCLUSION_ENDS_ON_RETURN",
+	}
+	Node_ExclusionEnds_value = map[string]int32{
+		"EXCLUSION_ENDS_UNSPECIFIED":   0,
+		"EXCLUSION_ENDS_AFTER_ABSENCE": 1,
+		"EXCLUSION_ENDS_ON_RETURN":     2,
+	}
+)
+
+func (x Node_ExclusionEnds) Enum() *Node_ExclusionEnds {
+	p := new(Node_ExclusionEnds)
+	*p = x
+	return p
+}
+
+func (x Node_ExclusionEnds) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Node_ExclusionEnds) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[3].Descriptor()
+}
+
+func (Node_ExclusionEnds) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[3]
+}
+
+func (x Node_ExclusionEnds) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Node_ExclusionEnds.Descriptor instead.
+func (Node_ExclusionEnds) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{2, 0}
+}
+
 type Source_OnCulprit int32
 
 const (
@@ -248,11 +300,11 @@ func (x Source_OnCulprit) String() string {
 }
 
 func (Source_OnCulprit) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[3].Descriptor()
+	return file_fleet_proto_enumTypes[4].Descriptor()
 }
 
 func (Source_OnCulprit) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[3]
+	return &file_fleet_proto_enumTypes[4]
 }
 
 func (x Source_OnCulprit) Number() protoreflect.EnumNumber {
@@ -300,11 +352,11 @@ func (x Source_External) String() string {
 }
 
 func (Source_External) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[4].Descriptor()
+	return file_fleet_proto_enumTypes[5].Descriptor()
 }
 
 func (Source_External) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[4]
+	return &file_fleet_proto_enumTypes[5]
 }
 
 func (x Source_External) Number() protoreflect.EnumNumber {
@@ -363,11 +415,11 @@ func (x Run_Front) String() string {
 }
 
 func (Run_Front) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[5].Descriptor()
+	return file_fleet_proto_enumTypes[6].Descriptor()
 }
 
 func (Run_Front) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[5]
+	return &file_fleet_proto_enumTypes[6]
 }
 
 func (x Run_Front) Number() protoreflect.EnumNumber {
@@ -411,11 +463,11 @@ func (x Run_Replace) String() string {
 }
 
 func (Run_Replace) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[6].Descriptor()
+	return file_fleet_proto_enumTypes[7].Descriptor()
 }
 
 func (Run_Replace) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[6]
+	return &file_fleet_proto_enumTypes[7]
 }
 
 func (x Run_Replace) Number() protoreflect.EnumNumber {
@@ -458,11 +510,11 @@ func (x Run_Runtime) String() string {
 }
 
 func (Run_Runtime) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[7].Descriptor()
+	return file_fleet_proto_enumTypes[8].Descriptor()
 }
 
 func (Run_Runtime) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[7]
+	return &file_fleet_proto_enumTypes[8]
 }
 
 func (x Run_Runtime) Number() protoreflect.EnumNumber {
@@ -515,11 +567,11 @@ func (x Run_Home) String() string {
 }
 
 func (Run_Home) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[8].Descriptor()
+	return file_fleet_proto_enumTypes[9].Descriptor()
 }
 
 func (Run_Home) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[8]
+	return &file_fleet_proto_enumTypes[9]
 }
 
 func (x Run_Home) Number() protoreflect.EnumNumber {
@@ -570,11 +622,11 @@ func (x CanaryRun_Result) String() string {
 }
 
 func (CanaryRun_Result) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[9].Descriptor()
+	return file_fleet_proto_enumTypes[10].Descriptor()
 }
 
 func (CanaryRun_Result) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[9]
+	return &file_fleet_proto_enumTypes[10]
 }
 
 func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
@@ -583,7 +635,7 @@ func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CanaryRun_Result.Descriptor instead.
 func (CanaryRun_Result) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{28, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type Build_Readiness int32
@@ -624,11 +676,11 @@ func (x Build_Readiness) String() string {
 }
 
 func (Build_Readiness) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[10].Descriptor()
+	return file_fleet_proto_enumTypes[11].Descriptor()
 }
 
 func (Build_Readiness) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[10]
+	return &file_fleet_proto_enumTypes[11]
 }
 
 func (x Build_Readiness) Number() protoreflect.EnumNumber {
@@ -637,7 +689,7 @@ func (x Build_Readiness) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Build_Readiness.Descriptor instead.
 func (Build_Readiness) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{32, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type Stage_Priority int32
@@ -680,11 +732,11 @@ func (x Stage_Priority) String() string {
 }
 
 func (Stage_Priority) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[11].Descriptor()
+	return file_fleet_proto_enumTypes[12].Descriptor()
 }
 
 func (Stage_Priority) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[11]
+	return &file_fleet_proto_enumTypes[12]
 }
 
 func (x Stage_Priority) Number() protoreflect.EnumNumber {
@@ -693,7 +745,7 @@ func (x Stage_Priority) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Stage_Priority.Descriptor instead.
 func (Stage_Priority) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{34, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type Incident_Kind int32
@@ -730,11 +782,11 @@ func (x Incident_Kind) String() string {
 }
 
 func (Incident_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[12].Descriptor()
+	return file_fleet_proto_enumTypes[13].Descriptor()
 }
 
 func (Incident_Kind) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[12]
+	return &file_fleet_proto_enumTypes[13]
 }
 
 func (x Incident_Kind) Number() protoreflect.EnumNumber {
@@ -743,7 +795,7 @@ func (x Incident_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Incident_Kind.Descriptor instead.
 func (Incident_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{43, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{45, 0}
 }
 
 type Proposal_State int32
@@ -788,11 +840,11 @@ func (x Proposal_State) String() string {
 }
 
 func (Proposal_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[13].Descriptor()
+	return file_fleet_proto_enumTypes[14].Descriptor()
 }
 
 func (Proposal_State) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[13]
+	return &file_fleet_proto_enumTypes[14]
 }
 
 func (x Proposal_State) Number() protoreflect.EnumNumber {
@@ -801,7 +853,7 @@ func (x Proposal_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Proposal_State.Descriptor instead.
 func (Proposal_State) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{48, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{50, 0}
 }
 
 type Round_Outcome int32
@@ -843,11 +895,11 @@ func (x Round_Outcome) String() string {
 }
 
 func (Round_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[14].Descriptor()
+	return file_fleet_proto_enumTypes[15].Descriptor()
 }
 
 func (Round_Outcome) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[14]
+	return &file_fleet_proto_enumTypes[15]
 }
 
 func (x Round_Outcome) Number() protoreflect.EnumNumber {
@@ -856,7 +908,7 @@ func (x Round_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Round_Outcome.Descriptor instead.
 func (Round_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{53, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{55, 0}
 }
 
 type Hold_Reason int32
@@ -904,11 +956,11 @@ func (x Hold_Reason) String() string {
 }
 
 func (Hold_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[15].Descriptor()
+	return file_fleet_proto_enumTypes[16].Descriptor()
 }
 
 func (Hold_Reason) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[15]
+	return &file_fleet_proto_enumTypes[16]
 }
 
 func (x Hold_Reason) Number() protoreflect.EnumNumber {
@@ -917,7 +969,7 @@ func (x Hold_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Reason.Descriptor instead.
 func (Hold_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{54, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{56, 0}
 }
 
 // Why a commit is not left out, so that the train waits for it.
@@ -970,11 +1022,11 @@ func (x Hold_Guard) String() string {
 }
 
 func (Hold_Guard) Descriptor() protoreflect.EnumDescriptor {
-	return file_fleet_proto_enumTypes[16].Descriptor()
+	return file_fleet_proto_enumTypes[17].Descriptor()
 }
 
 func (Hold_Guard) Type() protoreflect.EnumType {
-	return &file_fleet_proto_enumTypes[16]
+	return &file_fleet_proto_enumTypes[17]
 }
 
 func (x Hold_Guard) Number() protoreflect.EnumNumber {
@@ -983,7 +1035,7 @@ func (x Hold_Guard) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Guard.Descriptor instead.
 func (Hold_Guard) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{54, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{56, 1}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -1127,8 +1179,9 @@ type Node struct {
 	// The state's serial at the node's last change, so that relays can ask only for what is new.
 	Version uint64 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
 	// Set while an operator keeps the host out of the count.
-	ExcludedBecause string `protobuf:"bytes,10,opt,name=excluded_because,json=excludedBecause,proto3" json:"excluded_because,omitempty"`
-	Retired         bool   `protobuf:"varint,11,opt,name=retired,proto3" json:"retired,omitempty"`
+	ExcludedBecause string             `protobuf:"bytes,10,opt,name=excluded_because,json=excludedBecause,proto3" json:"excluded_because,omitempty"`
+	ExclusionEnds   Node_ExclusionEnds `protobuf:"varint,9300,opt,name=exclusion_ends,json=exclusionEnds,proto3,enum=fleetwave.v1.Node_ExclusionEnds" json:"exclusion_ends,omitempty"`
+	Retired         bool               `protobuf:"varint,11,opt,name=retired,proto3" json:"retired,omitempty"`
 	// Set when the node was read from a certificate: the generation of the fleet's keys that issued it.
 	Generation uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
 	// An operator has allowed this host to retire itself, and it has done so.
@@ -1245,6 +1298,13 @@ func (x *Node) GetExcludedBecause() string {
 		return x.ExcludedBecause
 	}
 	return ""
+}
+
+func (x *Node) GetExclusionEnds() Node_ExclusionEnds {
+	if x != nil {
+		return x.ExclusionEnds
+	}
+	return Node_EXCLUSION_ENDS_UNSPECIFIED
 }
 
 func (x *Node) GetRetired() bool {
@@ -3168,6 +3228,8 @@ type Policy struct {
 	MaxUnavailablePerRack *Amount `protobuf:"bytes,161,opt,name=max_unavailable_per_rack,json=maxUnavailablePerRack,proto3" json:"max_unavailable_per_rack,omitempty"`
 	// Absent if silent hosts count however long they have been gone.
 	IgnoreSilent *IgnoreSilent `protobuf:"bytes,162,opt,name=ignore_silent,json=ignoreSilent,proto3" json:"ignore_silent,omitempty"`
+	// Absent if hosts count however far behind the others they are.
+	IgnoreSlow *IgnoreSlow `protobuf:"bytes,9300,opt,name=ignore_slow,json=ignoreSlow,proto3" json:"ignore_slow,omitempty"`
 	// Hosts stop a program that has been rolled back before they start its successor, as if every rollback had stop_first.
 	StopFirstOnRollback bool `protobuf:"varint,8200,opt,name=stop_first_on_rollback,json=stopFirstOnRollback,proto3" json:"stop_first_on_rollback,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -3277,6 +3339,13 @@ func (x *Policy) GetMaxUnavailablePerRack() *Amount {
 func (x *Policy) GetIgnoreSilent() *IgnoreSilent {
 	if x != nil {
 		return x.IgnoreSilent
+	}
+	return nil
+}
+
+func (x *Policy) GetIgnoreSlow() *IgnoreSlow {
+	if x != nil {
+		return x.IgnoreSlow
 	}
 	return nil
 }
@@ -3394,6 +3463,59 @@ func (x *IgnoreSilent) GetMax() *Amount {
 	return nil
 }
 
+// The rule by which hosts that report, and have yet to fetch or start what most others have, are taken out of a rollout's count.
+type IgnoreSlow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterMs       int64                  `protobuf:"varint,1,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	Max           *Amount                `protobuf:"bytes,2,opt,name=max,proto3" json:"max,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IgnoreSlow) Reset() {
+	*x = IgnoreSlow{}
+	mi := &file_fleet_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IgnoreSlow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IgnoreSlow) ProtoMessage() {}
+
+func (x *IgnoreSlow) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IgnoreSlow.ProtoReflect.Descriptor instead.
+func (*IgnoreSlow) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *IgnoreSlow) GetAfterMs() int64 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
+}
+
+func (x *IgnoreSlow) GetMax() *Amount {
+	if x != nil {
+		return x.Max
+	}
+	return nil
+}
+
 // The members of a service that try each commit's build before the train may take it. They are out of the count.
 type Canaries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3408,7 +3530,7 @@ type Canaries struct {
 
 func (x *Canaries) Reset() {
 	*x = Canaries{}
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3542,7 @@ func (x *Canaries) String() string {
 func (*Canaries) ProtoMessage() {}
 
 func (x *Canaries) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3555,7 @@ func (x *Canaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canaries.ProtoReflect.Descriptor instead.
 func (*Canaries) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{27}
+	return file_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Canaries) GetHosts() *Selector {
@@ -3513,7 +3635,7 @@ type CanaryRun struct {
 
 func (x *CanaryRun) Reset() {
 	*x = CanaryRun{}
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +3647,7 @@ func (x *CanaryRun) String() string {
 func (*CanaryRun) ProtoMessage() {}
 
 func (x *CanaryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3538,7 +3660,7 @@ func (x *CanaryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRun.ProtoReflect.Descriptor instead.
 func (*CanaryRun) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{28}
+	return file_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CanaryRun) GetId() string {
@@ -3738,7 +3860,7 @@ type TrafficPolicy struct {
 
 func (x *TrafficPolicy) Reset() {
 	*x = TrafficPolicy{}
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3872,7 @@ func (x *TrafficPolicy) String() string {
 func (*TrafficPolicy) ProtoMessage() {}
 
 func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3885,7 @@ func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficPolicy.ProtoReflect.Descriptor instead.
 func (*TrafficPolicy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{29}
+	return file_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TrafficPolicy) GetObserveOnly() bool {
@@ -3792,7 +3914,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3804,7 +3926,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3817,7 +3939,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{30}
+	return file_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RequestCounts) GetFailed() uint64 {
@@ -3863,7 +3985,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3875,7 +3997,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3888,7 +4010,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{31}
+	return file_fleet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Comparison) GetName() string {
@@ -4020,7 +4142,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4032,7 +4154,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4045,7 +4167,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{32}
+	return file_fleet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Build) GetId() string {
@@ -4195,7 +4317,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4329,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4342,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{33}
+	return file_fleet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Release) GetId() string {
@@ -4315,7 +4437,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4327,7 +4449,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4340,7 +4462,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{34}
+	return file_fleet_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Stage) GetBuild() string {
@@ -4457,7 +4579,7 @@ type Goal struct {
 
 func (x *Goal) Reset() {
 	*x = Goal{}
-	mi := &file_fleet_proto_msgTypes[35]
+	mi := &file_fleet_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4469,7 +4591,7 @@ func (x *Goal) String() string {
 func (*Goal) ProtoMessage() {}
 
 func (x *Goal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[35]
+	mi := &file_fleet_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +4604,7 @@ func (x *Goal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goal.ProtoReflect.Descriptor instead.
 func (*Goal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{35}
+	return file_fleet_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Goal) GetService() string {
@@ -4684,7 +4806,7 @@ type Stops struct {
 
 func (x *Stops) Reset() {
 	*x = Stops{}
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4696,7 +4818,7 @@ func (x *Stops) String() string {
 func (*Stops) ProtoMessage() {}
 
 func (x *Stops) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4709,7 +4831,7 @@ func (x *Stops) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stops.ProtoReflect.Descriptor instead.
 func (*Stops) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{36}
+	return file_fleet_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Stops) GetFrozen() bool {
@@ -4765,14 +4887,16 @@ type Assignment struct {
 	// If set, this replaces the goal's stable and fallback for these hosts, because their stage is ahead of the last one.
 	Good *GoodReleases `protobuf:"bytes,170,opt,name=good,proto3" json:"good,omitempty"`
 	// The ids of the good releases before the fallback, for a host that has nothing healthy and cannot fetch a newer one.
-	OlderGood     []string `protobuf:"bytes,7,rep,name=older_good,json=olderGood,proto3" json:"older_good,omitempty"`
+	OlderGood []string `protobuf:"bytes,7,rep,name=older_good,json=olderGood,proto3" json:"older_good,omitempty"`
+	// For a rollout's wave: how long the release must stay healthy on a host. The host saves that it has, for after a reboot.
+	BakeMs        int64 `protobuf:"varint,9300,opt,name=bake_ms,json=bakeMs,proto3" json:"bake_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4784,7 +4908,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4797,7 +4921,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{37}
+	return file_fleet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Assignment) GetHosts() []byte {
@@ -4877,6 +5001,13 @@ func (x *Assignment) GetOlderGood() []string {
 	return nil
 }
 
+func (x *Assignment) GetBakeMs() int64 {
+	if x != nil {
+		return x.BakeMs
+	}
+	return 0
+}
+
 // The newest release that has succeeded in one stage and was not withdrawn, and the one before it.
 type GoodReleases struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4888,7 +5019,7 @@ type GoodReleases struct {
 
 func (x *GoodReleases) Reset() {
 	*x = GoodReleases{}
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4900,7 +5031,7 @@ func (x *GoodReleases) String() string {
 func (*GoodReleases) ProtoMessage() {}
 
 func (x *GoodReleases) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4913,7 +5044,7 @@ func (x *GoodReleases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoodReleases.ProtoReflect.Descriptor instead.
 func (*GoodReleases) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{38}
+	return file_fleet_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GoodReleases) GetStable() *Release {
@@ -4941,7 +5072,7 @@ type PermitScope struct {
 
 func (x *PermitScope) Reset() {
 	*x = PermitScope{}
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4953,7 +5084,7 @@ func (x *PermitScope) String() string {
 func (*PermitScope) ProtoMessage() {}
 
 func (x *PermitScope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4966,7 +5097,7 @@ func (x *PermitScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
 func (*PermitScope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{39}
+	return file_fleet_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PermitScope) GetGroup() string {
@@ -5035,13 +5166,15 @@ type Rollout struct {
 	ExcludedHosts []byte `protobuf:"bytes,6100,opt,name=excluded_hosts,json=excludedHosts,proto3" json:"excluded_hosts,omitempty"`
 	// After a verdict: the hosts that failed had joined in the open wave, so nothing suggests a fault that outlasts a bake.
 	FailedWithinAWave bool `protobuf:"varint,6300,opt,name=failed_within_a_wave,json=failedWithinAWave,proto3" json:"failed_within_a_wave,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Absent once the rollout has ended.
+	HostNotes     *HostNotes `protobuf:"bytes,9300,opt,name=host_notes,json=hostNotes,proto3" json:"host_notes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5053,7 +5186,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5066,7 +5199,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{40}
+	return file_fleet_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Rollout) GetId() string {
@@ -5287,6 +5420,94 @@ func (x *Rollout) GetFailedWithinAWave() bool {
 	return false
 }
 
+func (x *Rollout) GetHostNotes() *HostNotes {
+	if x != nil {
+		return x.HostNotes
+	}
+	return nil
+}
+
+// What a running rollout records about its hosts, because a new leader could not learn it from their reports.
+type HostNotes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hosts that are out of the count by the rule ignore_slow, and those that are because they have left the fleet.
+	Slow []byte `protobuf:"bytes,1,opt,name=slow,proto3" json:"slow,omitempty"`
+	Left []byte `protobuf:"bytes,2,opt,name=left,proto3" json:"left,omitempty"`
+	// The hosts on which the release has failed, as noted since the first wave began to bake.
+	Failed []byte `protobuf:"bytes,3,opt,name=failed,proto3" json:"failed,omitempty"`
+	// The hosts that have fallen silent or left, and whose loss the build may have caused.
+	Victims []byte `protobuf:"bytes,4,opt,name=victims,proto3" json:"victims,omitempty"`
+	// The hosts of each wave that has finished, with those of the waves before it.
+	FinishedWaves [][]byte `protobuf:"bytes,5,rep,name=finished_waves,json=finishedWaves,proto3" json:"finished_waves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostNotes) Reset() {
+	*x = HostNotes{}
+	mi := &file_fleet_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostNotes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostNotes) ProtoMessage() {}
+
+func (x *HostNotes) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostNotes.ProtoReflect.Descriptor instead.
+func (*HostNotes) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *HostNotes) GetSlow() []byte {
+	if x != nil {
+		return x.Slow
+	}
+	return nil
+}
+
+func (x *HostNotes) GetLeft() []byte {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+func (x *HostNotes) GetFailed() []byte {
+	if x != nil {
+		return x.Failed
+	}
+	return nil
+}
+
+func (x *HostNotes) GetVictims() []byte {
+	if x != nil {
+		return x.Victims
+	}
+	return nil
+}
+
+func (x *HostNotes) GetFinishedWaves() [][]byte {
+	if x != nil {
+		return x.FinishedWaves
+	}
+	return nil
+}
+
 type Wave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many hosts the wave should have, counting those of earlier waves.
@@ -5309,7 +5530,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5321,7 +5542,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5334,7 +5555,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{41}
+	return file_fleet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -5407,14 +5628,21 @@ type Ending struct {
 	// For a stall: the traffic or a comparison went worse, and there was no control to tell the build from an outage.
 	WorseWithoutControl bool `protobuf:"varint,162,opt,name=worse_without_control,json=worseWithoutControl,proto3" json:"worse_without_control,omitempty"`
 	// A success also names the hosts that were out of the count by an order: those excluded, and those retired or relabelled meanwhile.
-	Excluded      []string `protobuf:"bytes,6100,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	Excluded []string `protobuf:"bytes,6100,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	// A success also names the hosts that were out of the count by the rule ignore_slow, and those that left the fleet meanwhile.
+	Slow []string `protobuf:"bytes,9300,rep,name=slow,proto3" json:"slow,omitempty"`
+	Left []string `protobuf:"bytes,9301,rep,name=left,proto3" json:"left,omitempty"`
+	// For a success: the hosts that counted, and all those that it names as out of the count.
+	AllCount uint32 `protobuf:"varint,9302,opt,name=all_count,json=allCount,proto3" json:"all_count,omitempty"`
+	// For a stall: hosts were lost after their switch, and the rollout made way for one that does not count them.
+	LostHosts     bool `protobuf:"varint,9303,opt,name=lost_hosts,json=lostHosts,proto3" json:"lost_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[42]
+	mi := &file_fleet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5426,7 +5654,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[42]
+	mi := &file_fleet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5439,7 +5667,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{42}
+	return file_fleet_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -5526,6 +5754,34 @@ func (x *Ending) GetExcluded() []string {
 	return nil
 }
 
+func (x *Ending) GetSlow() []string {
+	if x != nil {
+		return x.Slow
+	}
+	return nil
+}
+
+func (x *Ending) GetLeft() []string {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+func (x *Ending) GetAllCount() uint32 {
+	if x != nil {
+		return x.AllCount
+	}
+	return 0
+}
+
+func (x *Ending) GetLostHosts() bool {
+	if x != nil {
+		return x.LostHosts
+	}
+	return false
+}
+
 // A time in which releases or commits that had passed before fail too, because something that they depend on is down.
 // Nobody is blamed for a failure during it.
 type Incident struct {
@@ -5547,7 +5803,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5559,7 +5815,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5572,7 +5828,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{43}
+	return file_fleet_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Incident) GetKind() Incident_Kind {
@@ -5648,7 +5904,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5660,7 +5916,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5673,7 +5929,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{44}
+	return file_fleet_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Notification) GetType() string {
@@ -5742,7 +5998,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5754,7 +6010,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5767,7 +6023,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{45}
+	return file_fleet_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MissingHost) GetName() string {
@@ -5796,7 +6052,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[46]
+	mi := &file_fleet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5808,7 +6064,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[46]
+	mi := &file_fleet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5821,7 +6077,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{46}
+	return file_fleet_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -5872,7 +6128,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[47]
+	mi := &file_fleet_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5884,7 +6140,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[47]
+	mi := &file_fleet_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5897,7 +6153,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{47}
+	return file_fleet_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -5967,7 +6223,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_fleet_proto_msgTypes[48]
+	mi := &file_fleet_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5979,7 +6235,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[48]
+	mi := &file_fleet_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5992,7 +6248,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{48}
+	return file_fleet_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Proposal) GetBranch() string {
@@ -6100,7 +6356,7 @@ type BuildResult struct {
 
 func (x *BuildResult) Reset() {
 	*x = BuildResult{}
-	mi := &file_fleet_proto_msgTypes[49]
+	mi := &file_fleet_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6112,7 +6368,7 @@ func (x *BuildResult) String() string {
 func (*BuildResult) ProtoMessage() {}
 
 func (x *BuildResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[49]
+	mi := &file_fleet_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6125,7 +6381,7 @@ func (x *BuildResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResult.ProtoReflect.Descriptor instead.
 func (*BuildResult) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{49}
+	return file_fleet_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BuildResult) GetWithout() []string {
@@ -6347,7 +6603,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[50]
+	mi := &file_fleet_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6359,7 +6615,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[50]
+	mi := &file_fleet_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6372,7 +6628,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{50}
+	return file_fleet_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Commit) GetId() string {
@@ -6767,7 +7023,7 @@ type Tree struct {
 
 func (x *Tree) Reset() {
 	*x = Tree{}
-	mi := &file_fleet_proto_msgTypes[51]
+	mi := &file_fleet_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6779,7 +7035,7 @@ func (x *Tree) String() string {
 func (*Tree) ProtoMessage() {}
 
 func (x *Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[51]
+	mi := &file_fleet_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6792,7 +7048,7 @@ func (x *Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tree.ProtoReflect.Descriptor instead.
 func (*Tree) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{51}
+	return file_fleet_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Tree) GetCommit() string {
@@ -6851,7 +7107,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_fleet_proto_msgTypes[52]
+	mi := &file_fleet_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6863,7 +7119,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[52]
+	mi := &file_fleet_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6876,7 +7132,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{52}
+	return file_fleet_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Trial) GetBegan() *Stamp {
@@ -7064,7 +7320,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_fleet_proto_msgTypes[53]
+	mi := &file_fleet_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7076,7 +7332,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[53]
+	mi := &file_fleet_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7089,7 +7345,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{53}
+	return file_fleet_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -7223,7 +7479,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fleet_proto_msgTypes[54]
+	mi := &file_fleet_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7235,7 +7491,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[54]
+	mi := &file_fleet_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7248,7 +7504,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{54}
+	return file_fleet_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Hold) GetReason() Hold_Reason {
@@ -7283,7 +7539,7 @@ type HoldOrder struct {
 
 func (x *HoldOrder) Reset() {
 	*x = HoldOrder{}
-	mi := &file_fleet_proto_msgTypes[55]
+	mi := &file_fleet_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7295,7 +7551,7 @@ func (x *HoldOrder) String() string {
 func (*HoldOrder) ProtoMessage() {}
 
 func (x *HoldOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[55]
+	mi := &file_fleet_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7308,7 +7564,7 @@ func (x *HoldOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOrder.ProtoReflect.Descriptor instead.
 func (*HoldOrder) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{55}
+	return file_fleet_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *HoldOrder) GetBy() string {
@@ -7352,7 +7608,7 @@ type Round_Side struct {
 
 func (x *Round_Side) Reset() {
 	*x = Round_Side{}
-	mi := &file_fleet_proto_msgTypes[68]
+	mi := &file_fleet_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7364,7 +7620,7 @@ func (x *Round_Side) String() string {
 func (*Round_Side) ProtoMessage() {}
 
 func (x *Round_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[68]
+	mi := &file_fleet_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7377,7 +7633,7 @@ func (x *Round_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round_Side.ProtoReflect.Descriptor instead.
 func (*Round_Side) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{53, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{55, 0}
 }
 
 func (x *Round_Side) GetTree() *Tree {
@@ -7449,7 +7705,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfleet_ms\x18\x01 \x01(\x03R\afleetMs\x12 \n" +
 	"\fwall_unix_ms\x18\x02 \x01(\x03R\n" +
 	"wallUnixMs\x12\x1c\n" +
-	"\tclock_run\x18\xa8\x05 \x01(\aR\bclockRun\"\x87\x05\n" +
+	"\tclock_run\x18\xa8\x05 \x01(\aR\bclockRun\"\xc2\x06\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x16\n" +
@@ -7462,7 +7718,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06number\x18\b \x01(\rR\x06number\x12\x18\n" +
 	"\aversion\x18\t \x01(\x04R\aversion\x12)\n" +
 	"\x10excluded_because\x18\n" +
-	" \x01(\tR\x0fexcludedBecause\x12\x18\n" +
+	" \x01(\tR\x0fexcludedBecause\x12H\n" +
+	"\x0eexclusion_ends\x18\xd4H \x01(\x0e2 .fleetwave.v1.Node.ExclusionEndsR\rexclusionEnds\x12\x18\n" +
 	"\aretired\x18\v \x01(\bR\aretired\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\rR\n" +
@@ -7476,7 +7733,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0elabels_version\x18\xc4\x04 \x01(\x04R\rlabelsVersion\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"o\n" +
+	"\rExclusionEnds\x12\x1e\n" +
+	"\x1aEXCLUSION_ENDS_UNSPECIFIED\x10\x00\x12 \n" +
+	"\x1cEXCLUSION_ENDS_AFTER_ABSENCE\x10\x01\x12\x1c\n" +
+	"\x18EXCLUSION_ENDS_ON_RETURN\x10\x02\"\xcb\x01\n" +
 	"\x05Scope\x122\n" +
 	"\n" +
 	"everywhere\x18\x01 \x01(\x0e2\x12.fleetwave.v1.RoleR\n" +
@@ -7694,7 +7955,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.fleetwave.v1.ValuesR\x05value:\x028\x01\"\x1f\n" +
 	"\x06Values\x12\x15\n" +
-	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\xdf\x04\n" +
+	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\x9b\x05\n" +
 	"\x06Policy\x12#\n" +
 	"\rwaves_percent\x18\x01 \x03(\x01R\fwavesPercent\x12\x17\n" +
 	"\abake_ms\x18\x02 \x01(\x03R\x06bakeMs\x12\x1f\n" +
@@ -7707,12 +7968,18 @@ const file_fleet_proto_rawDesc = "" +
 	"\bevery_ms\x18e \x01(\x03R\aeveryMs\x12>\n" +
 	"\x0fmax_unavailable\x18\xa0\x01 \x01(\v2\x14.fleetwave.v1.AmountR\x0emaxUnavailable\x12N\n" +
 	"\x18max_unavailable_per_rack\x18\xa1\x01 \x01(\v2\x14.fleetwave.v1.AmountR\x15maxUnavailablePerRack\x12@\n" +
-	"\rignore_silent\x18\xa2\x01 \x01(\v2\x1a.fleetwave.v1.IgnoreSilentR\fignoreSilent\x124\n" +
+	"\rignore_silent\x18\xa2\x01 \x01(\v2\x1a.fleetwave.v1.IgnoreSilentR\fignoreSilent\x12:\n" +
+	"\vignore_slow\x18\xd4H \x01(\v2\x18.fleetwave.v1.IgnoreSlowR\n" +
+	"ignoreSlow\x124\n" +
 	"\x16stop_first_on_rollback\x18\x88@ \x01(\bR\x13stopFirstOnRollback\"8\n" +
 	"\x06Amount\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\x01R\apercent\"Q\n" +
 	"\fIgnoreSilent\x12\x19\n" +
+	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12&\n" +
+	"\x03max\x18\x02 \x01(\v2\x14.fleetwave.v1.AmountR\x03max\"O\n" +
+	"\n" +
+	"IgnoreSlow\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12&\n" +
 	"\x03max\x18\x02 \x01(\v2\x14.fleetwave.v1.AmountR\x03max\"\x84\x01\n" +
 	"\bCanaries\x12,\n" +
@@ -7887,7 +8154,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x18\n" +
 	"\aaborted\x18\x03 \x03(\x04R\aaborted\x12\x14\n" +
-	"\x05floor\x18\x04 \x01(\bR\x05floor\"\x92\x03\n" +
+	"\x05floor\x18\x04 \x01(\bR\x05floor\"\xac\x03\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12\x1b\n" +
@@ -7901,13 +8168,14 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0fleave_within_ms\x18\xa1\x01 \x01(\x03R\rleaveWithinMs\x12/\n" +
 	"\x04good\x18\xaa\x01 \x01(\v2\x1a.fleetwave.v1.GoodReleasesR\x04good\x12\x1d\n" +
 	"\n" +
-	"older_good\x18\a \x03(\tR\tolderGood\"p\n" +
+	"older_good\x18\a \x03(\tR\tolderGood\x12\x18\n" +
+	"\abake_ms\x18\xd4H \x01(\x03R\x06bakeMs\"p\n" +
 	"\fGoodReleases\x12-\n" +
 	"\x06stable\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\x06stable\x121\n" +
 	"\bfallback\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\"=\n" +
 	"\vPermitScope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\x81\t\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\xba\t\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -7946,7 +8214,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06reason\x18\xc4\x04 \x01(\tR\x06reason\x12%\n" +
 	"\x0ebegun_fleet_ms\x18\xa8- \x01(\x03R\fbegunFleetMs\x12&\n" +
 	"\x0eexcluded_hosts\x18\xd4/ \x01(\fR\rexcludedHosts\x120\n" +
-	"\x14failed_within_a_wave\x18\x9c1 \x01(\bR\x11failedWithinAWave\"\xfd\x01\n" +
+	"\x14failed_within_a_wave\x18\x9c1 \x01(\bR\x11failedWithinAWave\x127\n" +
+	"\n" +
+	"host_notes\x18\xd4H \x01(\v2\x17.fleetwave.v1.HostNotesR\thostNotes\"\x8c\x01\n" +
+	"\tHostNotes\x12\x12\n" +
+	"\x04slow\x18\x01 \x01(\fR\x04slow\x12\x12\n" +
+	"\x04left\x18\x02 \x01(\fR\x04left\x12\x16\n" +
+	"\x06failed\x18\x03 \x01(\fR\x06failed\x12\x18\n" +
+	"\avictims\x18\x04 \x01(\fR\avictims\x12%\n" +
+	"\x0efinished_waves\x18\x05 \x03(\fR\rfinishedWaves\"\xfd\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
 	"\x06opened\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12-\n" +
@@ -7956,7 +8232,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfindings\x18\x05 \x03(\tR\bfindings\x12'\n" +
 	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\x12\x1f\n" +
 	"\vextra_hosts\x18\a \x01(\rR\n" +
-	"extraHosts\"\xf5\x03\n" +
+	"extraHosts\"\xdd\x04\n" +
 	"\x06Ending\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.fleetwave.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -7969,7 +8245,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\aignored\x18\xa0\x01 \x03(\tR\aignored\x12:\n" +
 	"\x19failed_only_under_traffic\x18\xa1\x01 \x01(\bR\x16failedOnlyUnderTraffic\x123\n" +
 	"\x15worse_without_control\x18\xa2\x01 \x01(\bR\x13worseWithoutControl\x12\x1b\n" +
-	"\bexcluded\x18\xd4/ \x03(\tR\bexcluded\"\xc7\x02\n" +
+	"\bexcluded\x18\xd4/ \x03(\tR\bexcluded\x12\x13\n" +
+	"\x04slow\x18\xd4H \x03(\tR\x04slow\x12\x13\n" +
+	"\x04left\x18\xd5H \x03(\tR\x04left\x12\x1c\n" +
+	"\tall_count\x18\xd6H \x01(\rR\ballCount\x12\x1e\n" +
+	"\n" +
+	"lost_hosts\x18\xd7H \x01(\bR\tlostHosts\"\xc7\x02\n" +
 	"\bIncident\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fleetwave.v1.Incident.KindR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +
@@ -8244,245 +8525,252 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 17)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 18)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_fleet_proto_goTypes = []any{
-	(Role)(0),             // 0: fleetwave.v1.Role
-	(Outcome)(0),          // 1: fleetwave.v1.Outcome
-	(Cause)(0),            // 2: fleetwave.v1.Cause
-	(Source_OnCulprit)(0), // 3: fleetwave.v1.Source.OnCulprit
-	(Source_External)(0),  // 4: fleetwave.v1.Source.External
-	(Run_Front)(0),        // 5: fleetwave.v1.Run.Front
-	(Run_Replace)(0),      // 6: fleetwave.v1.Run.Replace
-	(Run_Runtime)(0),      // 7: fleetwave.v1.Run.Runtime
-	(Run_Home)(0),         // 8: fleetwave.v1.Run.Home
-	(CanaryRun_Result)(0), // 9: fleetwave.v1.CanaryRun.Result
-	(Build_Readiness)(0),  // 10: fleetwave.v1.Build.Readiness
-	(Stage_Priority)(0),   // 11: fleetwave.v1.Stage.Priority
-	(Incident_Kind)(0),    // 12: fleetwave.v1.Incident.Kind
-	(Proposal_State)(0),   // 13: fleetwave.v1.Proposal.State
-	(Round_Outcome)(0),    // 14: fleetwave.v1.Round.Outcome
-	(Hold_Reason)(0),      // 15: fleetwave.v1.Hold.Reason
-	(Hold_Guard)(0),       // 16: fleetwave.v1.Hold.Guard
-	(*Signed)(nil),        // 17: fleetwave.v1.Signed
-	(*Stamp)(nil),         // 18: fleetwave.v1.Stamp
-	(*Node)(nil),          // 19: fleetwave.v1.Node
-	(*Scope)(nil),         // 20: fleetwave.v1.Scope
-	(*Session)(nil),       // 21: fleetwave.v1.Session
-	(*MemberList)(nil),    // 22: fleetwave.v1.MemberList
-	(*SerialRange)(nil),   // 23: fleetwave.v1.SerialRange
-	(*Keys)(nil),          // 24: fleetwave.v1.Keys
-	(*Envelope)(nil),      // 25: fleetwave.v1.Envelope
-	(*Limits)(nil),        // 26: fleetwave.v1.Limits
-	(*WanLimit)(nil),      // 27: fleetwave.v1.WanLimit
-	(*Service)(nil),       // 28: fleetwave.v1.Service
-	(*RolloutStage)(nil),  // 29: fleetwave.v1.RolloutStage
-	(*Window)(nil),        // 30: fleetwave.v1.Window
-	(*Source)(nil),        // 31: fleetwave.v1.Source
-	(*Forge)(nil),         // 32: fleetwave.v1.Forge
-	(*Run)(nil),           // 33: fleetwave.v1.Run
-	(*Port)(nil),          // 34: fleetwave.v1.Port
-	(*Resources)(nil),     // 35: fleetwave.v1.Resources
-	(*Override)(nil),      // 36: fleetwave.v1.Override
-	(*SecretRef)(nil),     // 37: fleetwave.v1.SecretRef
-	(*Health)(nil),        // 38: fleetwave.v1.Health
-	(*Selector)(nil),      // 39: fleetwave.v1.Selector
-	(*Values)(nil),        // 40: fleetwave.v1.Values
-	(*Policy)(nil),        // 41: fleetwave.v1.Policy
-	(*Amount)(nil),        // 42: fleetwave.v1.Amount
-	(*IgnoreSilent)(nil),  // 43: fleetwave.v1.IgnoreSilent
-	(*Canaries)(nil),      // 44: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 45: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 46: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 47: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 48: fleetwave.v1.Comparison
-	(*Build)(nil),         // 49: fleetwave.v1.Build
-	(*Release)(nil),       // 50: fleetwave.v1.Release
-	(*Stage)(nil),         // 51: fleetwave.v1.Stage
-	(*Goal)(nil),          // 52: fleetwave.v1.Goal
-	(*Stops)(nil),         // 53: fleetwave.v1.Stops
-	(*Assignment)(nil),    // 54: fleetwave.v1.Assignment
-	(*GoodReleases)(nil),  // 55: fleetwave.v1.GoodReleases
-	(*PermitScope)(nil),   // 56: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 57: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 58: fleetwave.v1.Wave
-	(*Ending)(nil),        // 59: fleetwave.v1.Ending
-	(*Incident)(nil),      // 60: fleetwave.v1.Incident
-	(*Notification)(nil),  // 61: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 62: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 63: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 64: fleetwave.v1.Revert
-	(*Proposal)(nil),      // 65: fleetwave.v1.Proposal
-	(*BuildResult)(nil),   // 66: fleetwave.v1.BuildResult
-	(*Commit)(nil),        // 67: fleetwave.v1.Commit
-	(*Tree)(nil),          // 68: fleetwave.v1.Tree
-	(*Trial)(nil),         // 69: fleetwave.v1.Trial
-	(*Round)(nil),         // 70: fleetwave.v1.Round
-	(*Hold)(nil),          // 71: fleetwave.v1.Hold
-	(*HoldOrder)(nil),     // 72: fleetwave.v1.HoldOrder
-	nil,                   // 73: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 74: fleetwave.v1.Scope.ServicesEntry
-	nil,                   // 75: fleetwave.v1.Run.EnvEntry
-	nil,                   // 76: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 77: fleetwave.v1.Run.PortsEntry
-	nil,                   // 78: fleetwave.v1.Override.EnvEntry
-	nil,                   // 79: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 80: fleetwave.v1.Health.HeadersEntry
-	nil,                   // 81: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 82: fleetwave.v1.Comparison.HeadersEntry
-	nil,                   // 83: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                   // 84: fleetwave.v1.Goal.UnchangedSinceEntry
-	(*Round_Side)(nil),    // 85: fleetwave.v1.Round.Side
-	(*CommitState)(nil),   // 86: fleetwave.v1.CommitState
+	(Role)(0),               // 0: fleetwave.v1.Role
+	(Outcome)(0),            // 1: fleetwave.v1.Outcome
+	(Cause)(0),              // 2: fleetwave.v1.Cause
+	(Node_ExclusionEnds)(0), // 3: fleetwave.v1.Node.ExclusionEnds
+	(Source_OnCulprit)(0),   // 4: fleetwave.v1.Source.OnCulprit
+	(Source_External)(0),    // 5: fleetwave.v1.Source.External
+	(Run_Front)(0),          // 6: fleetwave.v1.Run.Front
+	(Run_Replace)(0),        // 7: fleetwave.v1.Run.Replace
+	(Run_Runtime)(0),        // 8: fleetwave.v1.Run.Runtime
+	(Run_Home)(0),           // 9: fleetwave.v1.Run.Home
+	(CanaryRun_Result)(0),   // 10: fleetwave.v1.CanaryRun.Result
+	(Build_Readiness)(0),    // 11: fleetwave.v1.Build.Readiness
+	(Stage_Priority)(0),     // 12: fleetwave.v1.Stage.Priority
+	(Incident_Kind)(0),      // 13: fleetwave.v1.Incident.Kind
+	(Proposal_State)(0),     // 14: fleetwave.v1.Proposal.State
+	(Round_Outcome)(0),      // 15: fleetwave.v1.Round.Outcome
+	(Hold_Reason)(0),        // 16: fleetwave.v1.Hold.Reason
+	(Hold_Guard)(0),         // 17: fleetwave.v1.Hold.Guard
+	(*Signed)(nil),          // 18: fleetwave.v1.Signed
+	(*Stamp)(nil),           // 19: fleetwave.v1.Stamp
+	(*Node)(nil),            // 20: fleetwave.v1.Node
+	(*Scope)(nil),           // 21: fleetwave.v1.Scope
+	(*Session)(nil),         // 22: fleetwave.v1.Session
+	(*MemberList)(nil),      // 23: fleetwave.v1.MemberList
+	(*SerialRange)(nil),     // 24: fleetwave.v1.SerialRange
+	(*Keys)(nil),            // 25: fleetwave.v1.Keys
+	(*Envelope)(nil),        // 26: fleetwave.v1.Envelope
+	(*Limits)(nil),          // 27: fleetwave.v1.Limits
+	(*WanLimit)(nil),        // 28: fleetwave.v1.WanLimit
+	(*Service)(nil),         // 29: fleetwave.v1.Service
+	(*RolloutStage)(nil),    // 30: fleetwave.v1.RolloutStage
+	(*Window)(nil),          // 31: fleetwave.v1.Window
+	(*Source)(nil),          // 32: fleetwave.v1.Source
+	(*Forge)(nil),           // 33: fleetwave.v1.Forge
+	(*Run)(nil),             // 34: fleetwave.v1.Run
+	(*Port)(nil),            // 35: fleetwave.v1.Port
+	(*Resources)(nil),       // 36: fleetwave.v1.Resources
+	(*Override)(nil),        // 37: fleetwave.v1.Override
+	(*SecretRef)(nil),       // 38: fleetwave.v1.SecretRef
+	(*Health)(nil),          // 39: fleetwave.v1.Health
+	(*Selector)(nil),        // 40: fleetwave.v1.Selector
+	(*Values)(nil),          // 41: fleetwave.v1.Values
+	(*Policy)(nil),          // 42: fleetwave.v1.Policy
+	(*Amount)(nil),          // 43: fleetwave.v1.Amount
+	(*IgnoreSilent)(nil),    // 44: fleetwave.v1.IgnoreSilent
+	(*IgnoreSlow)(nil),      // 45: fleetwave.v1.IgnoreSlow
+	(*Canaries)(nil),        // 46: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),       // 47: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil),   // 48: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil),   // 49: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),      // 50: fleetwave.v1.Comparison
+	(*Build)(nil),           // 51: fleetwave.v1.Build
+	(*Release)(nil),         // 52: fleetwave.v1.Release
+	(*Stage)(nil),           // 53: fleetwave.v1.Stage
+	(*Goal)(nil),            // 54: fleetwave.v1.Goal
+	(*Stops)(nil),           // 55: fleetwave.v1.Stops
+	(*Assignment)(nil),      // 56: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),    // 57: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),     // 58: fleetwave.v1.PermitScope
+	(*Rollout)(nil),         // 59: fleetwave.v1.Rollout
+	(*HostNotes)(nil),       // 60: fleetwave.v1.HostNotes
+	(*Wave)(nil),            // 61: fleetwave.v1.Wave
+	(*Ending)(nil),          // 62: fleetwave.v1.Ending
+	(*Incident)(nil),        // 63: fleetwave.v1.Incident
+	(*Notification)(nil),    // 64: fleetwave.v1.Notification
+	(*MissingHost)(nil),     // 65: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),      // 66: fleetwave.v1.Withdrawal
+	(*Revert)(nil),          // 67: fleetwave.v1.Revert
+	(*Proposal)(nil),        // 68: fleetwave.v1.Proposal
+	(*BuildResult)(nil),     // 69: fleetwave.v1.BuildResult
+	(*Commit)(nil),          // 70: fleetwave.v1.Commit
+	(*Tree)(nil),            // 71: fleetwave.v1.Tree
+	(*Trial)(nil),           // 72: fleetwave.v1.Trial
+	(*Round)(nil),           // 73: fleetwave.v1.Round
+	(*Hold)(nil),            // 74: fleetwave.v1.Hold
+	(*HoldOrder)(nil),       // 75: fleetwave.v1.HoldOrder
+	nil,                     // 76: fleetwave.v1.Node.LabelsEntry
+	nil,                     // 77: fleetwave.v1.Scope.ServicesEntry
+	nil,                     // 78: fleetwave.v1.Run.EnvEntry
+	nil,                     // 79: fleetwave.v1.Run.SecretsEntry
+	nil,                     // 80: fleetwave.v1.Run.PortsEntry
+	nil,                     // 81: fleetwave.v1.Override.EnvEntry
+	nil,                     // 82: fleetwave.v1.Override.SecretsEntry
+	nil,                     // 83: fleetwave.v1.Health.HeadersEntry
+	nil,                     // 84: fleetwave.v1.Selector.LabelsEntry
+	nil,                     // 85: fleetwave.v1.Comparison.HeadersEntry
+	nil,                     // 86: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                     // 87: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Round_Side)(nil),      // 88: fleetwave.v1.Round.Side
+	(*CommitState)(nil),     // 89: fleetwave.v1.CommitState
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	73,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	20,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
-	21,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
-	0,   // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	74,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
-	19,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	26,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	24,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	19,  // 9: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
-	23,  // 10: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
-	18,  // 11: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	25,  // 12: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	27,  // 13: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	31,  // 14: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	33,  // 15: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	39,  // 16: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	41,  // 17: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	29,  // 18: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	39,  // 19: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	30,  // 20: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
-	3,   // 21: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	32,  // 22: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
-	4,   // 23: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
-	4,   // 24: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
-	75,  // 25: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	76,  // 26: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	36,  // 27: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
-	5,   // 28: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	38,  // 29: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	6,   // 30: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	35,  // 31: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	7,   // 32: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	77,  // 33: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	8,   // 34: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
-	39,  // 35: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	78,  // 36: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	79,  // 37: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	80,  // 38: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	81,  // 39: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	48,  // 40: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	46,  // 41: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	44,  // 42: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	42,  // 43: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	42,  // 44: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	43,  // 45: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	42,  // 46: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	39,  // 47: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	42,  // 48: fleetwave.v1.Canaries.share:type_name -> fleetwave.v1.Amount
-	18,  // 49: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	18,  // 50: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	18,  // 51: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	9,   // 52: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	82,  // 53: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	83,  // 54: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
-	18,  // 55: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	18,  // 56: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	18,  // 57: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	18,  // 58: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	68,  // 59: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
-	10,  // 60: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
-	33,  // 61: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	11,  // 62: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
-	39,  // 63: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	54,  // 64: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	50,  // 65: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	50,  // 66: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	84,  // 67: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	51,  // 68: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	33,  // 69: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	46,  // 70: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	53,  // 71: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	41,  // 72: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	50,  // 73: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	50,  // 74: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	51,  // 75: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	55,  // 76: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	50,  // 77: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	50,  // 78: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	50,  // 79: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	50,  // 80: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	41,  // 81: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	18,  // 82: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	58,  // 83: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	59,  // 84: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	63,  // 85: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	18,  // 86: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	18,  // 87: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 88: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 89: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	18,  // 90: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	18,  // 91: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	62,  // 92: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	12,  // 93: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	18,  // 94: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	18,  // 95: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	57,  // 96: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	45,  // 97: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	67,  // 98: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	67,  // 99: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	60,  // 100: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	18,  // 101: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	18,  // 102: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	18,  // 103: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	65,  // 104: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	13,  // 105: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	18,  // 106: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	18,  // 107: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	18,  // 108: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	18,  // 109: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	64,  // 110: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	66,  // 111: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	67,  // 112: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	18,  // 113: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	45,  // 114: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	69,  // 115: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	71,  // 116: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	72,  // 117: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	66,  // 118: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	86,  // 119: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	18,  // 120: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	18,  // 121: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	18,  // 122: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	70,  // 123: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	70,  // 124: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	70,  // 125: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	85,  // 126: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	85,  // 127: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	18,  // 128: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	18,  // 129: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	18,  // 130: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	14,  // 131: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	15,  // 132: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	16,  // 133: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	18,  // 134: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 135: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	37,  // 136: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	34,  // 137: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	37,  // 138: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	40,  // 139: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	68,  // 140: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	9,   // 141: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	142, // [142:142] is the sub-list for method output_type
-	142, // [142:142] is the sub-list for method input_type
-	142, // [142:142] is the sub-list for extension type_name
-	142, // [142:142] is the sub-list for extension extendee
-	0,   // [0:142] is the sub-list for field type_name
+	76,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	3,   // 2: fleetwave.v1.Node.exclusion_ends:type_name -> fleetwave.v1.Node.ExclusionEnds
+	21,  // 3: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
+	22,  // 4: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
+	0,   // 5: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
+	77,  // 6: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	20,  // 7: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	27,  // 8: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	25,  // 9: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	20,  // 10: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
+	24,  // 11: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
+	19,  // 12: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	26,  // 13: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	28,  // 14: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	32,  // 15: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	34,  // 16: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	40,  // 17: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	42,  // 18: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	30,  // 19: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	40,  // 20: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	31,  // 21: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	4,   // 22: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
+	33,  // 23: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	5,   // 24: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
+	5,   // 25: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
+	78,  // 26: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	79,  // 27: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	37,  // 28: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	6,   // 29: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	39,  // 30: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	7,   // 31: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	36,  // 32: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	8,   // 33: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	80,  // 34: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	9,   // 35: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
+	40,  // 36: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	81,  // 37: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	82,  // 38: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	83,  // 39: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	84,  // 40: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	50,  // 41: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	48,  // 42: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	46,  // 43: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	43,  // 44: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	43,  // 45: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	44,  // 46: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	45,  // 47: fleetwave.v1.Policy.ignore_slow:type_name -> fleetwave.v1.IgnoreSlow
+	43,  // 48: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	43,  // 49: fleetwave.v1.IgnoreSlow.max:type_name -> fleetwave.v1.Amount
+	40,  // 50: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	43,  // 51: fleetwave.v1.Canaries.share:type_name -> fleetwave.v1.Amount
+	19,  // 52: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	19,  // 53: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 54: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	10,  // 55: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	85,  // 56: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	86,  // 57: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	19,  // 58: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	19,  // 59: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	19,  // 60: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	19,  // 61: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	71,  // 62: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
+	11,  // 63: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
+	34,  // 64: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	12,  // 65: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
+	40,  // 66: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	56,  // 67: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	52,  // 68: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	52,  // 69: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	87,  // 70: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	53,  // 71: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	34,  // 72: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	48,  // 73: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	55,  // 74: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	42,  // 75: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	52,  // 76: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	52,  // 77: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	53,  // 78: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	57,  // 79: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	52,  // 80: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	52,  // 81: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	52,  // 82: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	52,  // 83: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	42,  // 84: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	19,  // 85: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	61,  // 86: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	62,  // 87: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	66,  // 88: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	60,  // 89: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
+	19,  // 90: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 91: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 92: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 93: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	19,  // 94: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	19,  // 95: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	65,  // 96: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	13,  // 97: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	19,  // 98: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	19,  // 99: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	59,  // 100: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	47,  // 101: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	70,  // 102: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	70,  // 103: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	63,  // 104: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	19,  // 105: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	19,  // 106: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	19,  // 107: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	68,  // 108: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	14,  // 109: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	19,  // 110: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	19,  // 111: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	19,  // 112: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	19,  // 113: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	67,  // 114: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	69,  // 115: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	70,  // 116: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	19,  // 117: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	47,  // 118: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	72,  // 119: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	74,  // 120: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	75,  // 121: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	69,  // 122: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	89,  // 123: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 124: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 125: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 126: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	73,  // 127: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	73,  // 128: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	73,  // 129: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	88,  // 130: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	88,  // 131: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 132: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 133: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 134: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 135: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	16,  // 136: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 137: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 138: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 139: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	38,  // 140: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	35,  // 141: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	38,  // 142: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	41,  // 143: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	71,  // 144: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 145: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	146, // [146:146] is the sub-list for method output_type
+	146, // [146:146] is the sub-list for method input_type
+	146, // [146:146] is the sub-list for extension type_name
+	146, // [146:146] is the sub-list for extension extendee
+	0,   // [0:146] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -8492,14 +8780,14 @@ func file_fleet_proto_init() {
 	}
 	file_commitstate_proto_init()
 	file_fleet_proto_msgTypes[14].OneofWrappers = []any{}
-	file_fleet_proto_msgTypes[31].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
-			NumEnums:      17,
-			NumMessages:   69,
+			NumEnums:      18,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

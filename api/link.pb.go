@@ -82,6 +82,8 @@ const (
 	Fact_KIND_KEEPS_HOME Fact_Kind = 8100
 	// There is no subject. In the last day, a program has exited with an error here after its stop signal.
 	Fact_KIND_FAILED_TO_STOP Fact_Kind = 8101
+	// The subject is the name of a Bottleneck. The host has been fetching or verifying builds for some time, and mostly waits for that.
+	Fact_KIND_HELD_UP_BY Fact_Kind = 9300
 	// These are about the host, and not about a service. The subject is a processor, by Go's name for it, or a version of Fleetwave.
 	Fact_KIND_PROCESSOR          Fact_Kind = 30
 	Fact_KIND_AGENT_VERSION      Fact_Kind = 31
@@ -122,6 +124,7 @@ var (
 		640:  "KIND_KEEPS_ROLLED_BACK",
 		8100: "KIND_KEEPS_HOME",
 		8101: "KIND_FAILED_TO_STOP",
+		9300: "KIND_HELD_UP_BY",
 		30:   "KIND_PROCESSOR",
 		31:   "KIND_AGENT_VERSION",
 		32:   "KIND_SUPERVISOR_VERSION",
@@ -156,6 +159,7 @@ var (
 		"KIND_KEEPS_ROLLED_BACK":    640,
 		"KIND_KEEPS_HOME":           8100,
 		"KIND_FAILED_TO_STOP":       8101,
+		"KIND_HELD_UP_BY":           9300,
 		"KIND_PROCESSOR":            30,
 		"KIND_AGENT_VERSION":        31,
 		"KIND_SUPERVISOR_VERSION":   32,
@@ -2576,11 +2580,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xaf\x06\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xc5\x06\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xc9\x05\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xdf\x05\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2610,7 +2614,8 @@ const file_link_proto_rawDesc = "" +
 	"\rKIND_DRAINING\x10\xee\x04\x12\x1b\n" +
 	"\x16KIND_KEEPS_ROLLED_BACK\x10\x80\x05\x12\x14\n" +
 	"\x0fKIND_KEEPS_HOME\x10\xa4?\x12\x18\n" +
-	"\x13KIND_FAILED_TO_STOP\x10\xa5?\x12\x12\n" +
+	"\x13KIND_FAILED_TO_STOP\x10\xa5?\x12\x14\n" +
+	"\x0fKIND_HELD_UP_BY\x10\xd4H\x12\x12\n" +
 	"\x0eKIND_PROCESSOR\x10\x1e\x12\x16\n" +
 	"\x12KIND_AGENT_VERSION\x10\x1f\x12\x1b\n" +
 	"\x17KIND_SUPERVISOR_VERSION\x10 \x12\x19\n" +

@@ -70,7 +70,7 @@ func (x SettingsChange_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SettingsChange_State.Descriptor instead.
 func (SettingsChange_State) EnumDescriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20, 0}
+	return file_log_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // A decision or an order. With no kind, it only carries the fleet's clock forward.
@@ -191,6 +191,8 @@ type Command struct {
 	//	*Command_EndCanaryRound
 	//	*Command_LetSwitch
 	//	*Command_IgnoreHosts
+	//	*Command_NoteHosts
+	//	*Command_ReviewExclusions
 	//	*Command_NarrowRecall
 	//	*Command_Leave
 	//	*Command_Approve
@@ -985,6 +987,24 @@ func (x *Command) GetIgnoreHosts() []byte {
 	return nil
 }
 
+func (x *Command) GetNoteHosts() *HostNotes {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_NoteHosts); ok {
+			return x.NoteHosts
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReviewExclusions() *ReviewExclusions {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ReviewExclusions); ok {
+			return x.ReviewExclusions
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetNarrowRecall() *Recall {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_NarrowRecall); ok {
@@ -1338,6 +1358,15 @@ type Command_IgnoreHosts struct {
 	IgnoreHosts []byte `protobuf:"bytes,161,opt,name=ignore_hosts,json=ignoreHosts,proto3,oneof"`
 }
 
+type Command_NoteHosts struct {
+	// Replaces those of the running rollout, but for their finished_waves.
+	NoteHosts *HostNotes `protobuf:"bytes,9300,opt,name=note_hosts,json=noteHosts,proto3,oneof"`
+}
+
+type Command_ReviewExclusions struct {
+	ReviewExclusions *ReviewExclusions `protobuf:"bytes,9301,opt,name=review_exclusions,json=reviewExclusions,proto3,oneof"`
+}
+
 type Command_NarrowRecall struct {
 	// Hosts are back from a rollback. This has the recall's rollout and release, and the hosts that are not.
 	NarrowRecall *Recall `protobuf:"bytes,163,opt,name=narrow_recall,json=narrowRecall,proto3,oneof"`
@@ -1505,6 +1534,10 @@ func (*Command_EndCanaryRound) isCommand_Kind() {}
 func (*Command_LetSwitch) isCommand_Kind() {}
 
 func (*Command_IgnoreHosts) isCommand_Kind() {}
+
+func (*Command_NoteHosts) isCommand_Kind() {}
+
+func (*Command_ReviewExclusions) isCommand_Kind() {}
 
 func (*Command_NarrowRecall) isCommand_Kind() {}
 
@@ -2459,8 +2492,10 @@ type Fail struct {
 	FailedOnlyUnderTraffic bool `protobuf:"varint,271,opt,name=failed_only_under_traffic,json=failedOnlyUnderTraffic,proto3" json:"failed_only_under_traffic,omitempty"`
 	WorseWithoutControl    bool `protobuf:"varint,272,opt,name=worse_without_control,json=worseWithoutControl,proto3" json:"worse_without_control,omitempty"`
 	FailedWithinAWave      bool `protobuf:"varint,6300,opt,name=failed_within_a_wave,json=failedWithinAWave,proto3" json:"failed_within_a_wave,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// See Ending. failed_hosts then has the hosts without which the train is not to try this build again.
+	LostHosts     bool `protobuf:"varint,9300,opt,name=lost_hosts,json=lostHosts,proto3" json:"lost_hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fail) Reset() {
@@ -2549,6 +2584,66 @@ func (x *Fail) GetFailedWithinAWave() bool {
 	return false
 }
 
+func (x *Fail) GetLostHosts() bool {
+	if x != nil {
+		return x.LostHosts
+	}
+	return false
+}
+
+// What has become of hosts whose exclusion ends by itself.
+type ReviewExclusions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Away          []byte                 `protobuf:"bytes,1,opt,name=away,proto3" json:"away,omitempty"`
+	Back          []byte                 `protobuf:"bytes,2,opt,name=back,proto3" json:"back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReviewExclusions) Reset() {
+	*x = ReviewExclusions{}
+	mi := &file_log_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReviewExclusions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReviewExclusions) ProtoMessage() {}
+
+func (x *ReviewExclusions) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReviewExclusions.ProtoReflect.Descriptor instead.
+func (*ReviewExclusions) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReviewExclusions) GetAway() []byte {
+	if x != nil {
+		return x.Away
+	}
+	return nil
+}
+
+func (x *ReviewExclusions) GetBack() []byte {
+	if x != nil {
+		return x.Back
+	}
+	return nil
+}
+
 // Makes a provisional ending final. It is proposed under a durable intent, unless the ending gives way.
 type SettleEnding struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2561,7 +2656,7 @@ type SettleEnding struct {
 
 func (x *SettleEnding) Reset() {
 	*x = SettleEnding{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2668,7 @@ func (x *SettleEnding) String() string {
 func (*SettleEnding) ProtoMessage() {}
 
 func (x *SettleEnding) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2681,7 @@ func (x *SettleEnding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleEnding.ProtoReflect.Descriptor instead.
 func (*SettleEnding) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SettleEnding) GetRollout() string {
@@ -2615,7 +2710,7 @@ type GroupCanaries struct {
 
 func (x *GroupCanaries) Reset() {
 	*x = GroupCanaries{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2722,7 @@ func (x *GroupCanaries) String() string {
 func (*GroupCanaries) ProtoMessage() {}
 
 func (x *GroupCanaries) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2735,7 @@ func (x *GroupCanaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCanaries.ProtoReflect.Descriptor instead.
 func (*GroupCanaries) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupCanaries) GetGroups() [][]byte {
@@ -2669,7 +2764,7 @@ type StartCanaryRound struct {
 
 func (x *StartCanaryRound) Reset() {
 	*x = StartCanaryRound{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2776,7 @@ func (x *StartCanaryRound) String() string {
 func (*StartCanaryRound) ProtoMessage() {}
 
 func (x *StartCanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2789,7 @@ func (x *StartCanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCanaryRound.ProtoReflect.Descriptor instead.
 func (*StartCanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StartCanaryRound) GetSides() []*StartCanaryRound_Side {
@@ -2724,7 +2819,7 @@ type EndCanaryRound struct {
 
 func (x *EndCanaryRound) Reset() {
 	*x = EndCanaryRound{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +2831,7 @@ func (x *EndCanaryRound) String() string {
 func (*EndCanaryRound) ProtoMessage() {}
 
 func (x *EndCanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +2844,7 @@ func (x *EndCanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCanaryRound.ProtoReflect.Descriptor instead.
 func (*EndCanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EndCanaryRound) GetRun() string {
@@ -2785,7 +2880,7 @@ type CanaryRound struct {
 
 func (x *CanaryRound) Reset() {
 	*x = CanaryRound{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2892,7 @@ func (x *CanaryRound) String() string {
 func (*CanaryRound) ProtoMessage() {}
 
 func (x *CanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2905,7 @@ func (x *CanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRound.ProtoReflect.Descriptor instead.
 func (*CanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CanaryRound) GetSides() []*CanaryRound_Side {
@@ -2846,7 +2941,7 @@ type CanaryGroup struct {
 
 func (x *CanaryGroup) Reset() {
 	*x = CanaryGroup{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +2953,7 @@ func (x *CanaryGroup) String() string {
 func (*CanaryGroup) ProtoMessage() {}
 
 func (x *CanaryGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +2966,7 @@ func (x *CanaryGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryGroup.ProtoReflect.Descriptor instead.
 func (*CanaryGroup) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CanaryGroup) GetHosts() []byte {
@@ -2944,7 +3039,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3051,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3064,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SettingsChange) GetRevision() uint32 {
@@ -3112,7 +3207,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3219,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3232,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Snapshot) GetFormat() uint32 {
@@ -3465,7 +3560,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3572,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3585,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ServiceRecord) GetStopFirstThrough() uint64 {
@@ -3980,7 +4075,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3992,7 +4087,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4005,7 +4100,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Loss) GetKnownEpoch() uint64 {
@@ -4054,7 +4149,7 @@ type AgedRelease struct {
 
 func (x *AgedRelease) Reset() {
 	*x = AgedRelease{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4066,7 +4161,7 @@ func (x *AgedRelease) String() string {
 func (*AgedRelease) ProtoMessage() {}
 
 func (x *AgedRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4079,7 +4174,7 @@ func (x *AgedRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgedRelease.ProtoReflect.Descriptor instead.
 func (*AgedRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AgedRelease) GetRelease() *Release {
@@ -4118,7 +4213,7 @@ type ForgeRecord struct {
 
 func (x *ForgeRecord) Reset() {
 	*x = ForgeRecord{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4130,7 +4225,7 @@ func (x *ForgeRecord) String() string {
 func (*ForgeRecord) ProtoMessage() {}
 
 func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4143,7 +4238,7 @@ func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeRecord.ProtoReflect.Descriptor instead.
 func (*ForgeRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ForgeRecord) GetSinceIndex() uint64 {
@@ -4213,7 +4308,7 @@ type ForgeReport struct {
 
 func (x *ForgeReport) Reset() {
 	*x = ForgeReport{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4225,7 +4320,7 @@ func (x *ForgeReport) String() string {
 func (*ForgeReport) ProtoMessage() {}
 
 func (x *ForgeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4238,7 +4333,7 @@ func (x *ForgeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeReport.ProtoReflect.Descriptor instead.
 func (*ForgeReport) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ForgeReport) GetSinceIndex() uint64 {
@@ -4296,7 +4391,7 @@ type StageRecord struct {
 
 func (x *StageRecord) Reset() {
 	*x = StageRecord{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +4403,7 @@ func (x *StageRecord) String() string {
 func (*StageRecord) ProtoMessage() {}
 
 func (x *StageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4321,7 +4416,7 @@ func (x *StageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRecord.ProtoReflect.Descriptor instead.
 func (*StageRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StageRecord) GetHosts() []byte {
@@ -4393,7 +4488,7 @@ type WaitingRelease struct {
 
 func (x *WaitingRelease) Reset() {
 	*x = WaitingRelease{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4405,7 +4500,7 @@ func (x *WaitingRelease) String() string {
 func (*WaitingRelease) ProtoMessage() {}
 
 func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4418,7 +4513,7 @@ func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRelease.ProtoReflect.Descriptor instead.
 func (*WaitingRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WaitingRelease) GetRelease() *Release {
@@ -4481,7 +4576,7 @@ type EnterStage struct {
 
 func (x *EnterStage) Reset() {
 	*x = EnterStage{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4588,7 @@ func (x *EnterStage) String() string {
 func (*EnterStage) ProtoMessage() {}
 
 func (x *EnterStage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +4601,7 @@ func (x *EnterStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterStage.ProtoReflect.Descriptor instead.
 func (*EnterStage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EnterStage) GetStage() uint32 {
@@ -4535,7 +4630,7 @@ type Rotate struct {
 
 func (x *Rotate) Reset() {
 	*x = Rotate{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4547,7 +4642,7 @@ func (x *Rotate) String() string {
 func (*Rotate) ProtoMessage() {}
 
 func (x *Rotate) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4560,7 +4655,7 @@ func (x *Rotate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rotate.ProtoReflect.Descriptor instead.
 func (*Rotate) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Rotate) GetStage() uint32 {
@@ -4593,7 +4688,7 @@ type Turns struct {
 
 func (x *Turns) Reset() {
 	*x = Turns{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4605,7 +4700,7 @@ func (x *Turns) String() string {
 func (*Turns) ProtoMessage() {}
 
 func (x *Turns) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4618,7 +4713,7 @@ func (x *Turns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turns.ProtoReflect.Descriptor instead.
 func (*Turns) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Turns) GetWaiting() []byte {
@@ -4675,7 +4770,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4687,7 +4782,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4700,7 +4795,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Recall) GetRollout() string {
@@ -4768,7 +4863,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4780,7 +4875,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4793,7 +4888,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Notice) GetId() string {
@@ -4895,7 +4990,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4907,7 +5002,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4920,7 +5015,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Bar) GetBuild() string {
@@ -5023,7 +5118,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5035,7 +5130,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5048,7 +5143,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -5194,7 +5289,7 @@ type KeyRecords struct {
 
 func (x *KeyRecords) Reset() {
 	*x = KeyRecords{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5206,7 +5301,7 @@ func (x *KeyRecords) String() string {
 func (*KeyRecords) ProtoMessage() {}
 
 func (x *KeyRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5219,7 +5314,7 @@ func (x *KeyRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecords.ProtoReflect.Descriptor instead.
 func (*KeyRecords) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeyRecords) GetLastSerial() uint64 {
@@ -5267,7 +5362,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5279,7 +5374,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5292,7 +5387,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FileChange) GetKey() uint32 {
@@ -5334,7 +5429,7 @@ type BeginRound struct {
 
 func (x *BeginRound) Reset() {
 	*x = BeginRound{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5346,7 +5441,7 @@ func (x *BeginRound) String() string {
 func (*BeginRound) ProtoMessage() {}
 
 func (x *BeginRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5359,7 +5454,7 @@ func (x *BeginRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRound.ProtoReflect.Descriptor instead.
 func (*BeginRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BeginRound) GetCommit() string {
@@ -5389,7 +5484,7 @@ type DroppedHold struct {
 
 func (x *DroppedHold) Reset() {
 	*x = DroppedHold{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5401,7 +5496,7 @@ func (x *DroppedHold) String() string {
 func (*DroppedHold) ProtoMessage() {}
 
 func (x *DroppedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5414,7 +5509,7 @@ func (x *DroppedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedHold.ProtoReflect.Descriptor instead.
 func (*DroppedHold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DroppedHold) GetCommit() *Commit {
@@ -5442,7 +5537,7 @@ type BadFindings struct {
 
 func (x *BadFindings) Reset() {
 	*x = BadFindings{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5454,7 +5549,7 @@ func (x *BadFindings) String() string {
 func (*BadFindings) ProtoMessage() {}
 
 func (x *BadFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5467,7 +5562,7 @@ func (x *BadFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadFindings.ProtoReflect.Descriptor instead.
 func (*BadFindings) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BadFindings) GetRollout() string {
@@ -5501,7 +5596,7 @@ type Baseline struct {
 
 func (x *Baseline) Reset() {
 	*x = Baseline{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5513,7 +5608,7 @@ func (x *Baseline) String() string {
 func (*Baseline) ProtoMessage() {}
 
 func (x *Baseline) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5526,7 +5621,7 @@ func (x *Baseline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Baseline.ProtoReflect.Descriptor instead.
 func (*Baseline) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Baseline) GetStage() uint32 {
@@ -5581,7 +5676,7 @@ type Figure struct {
 
 func (x *Figure) Reset() {
 	*x = Figure{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5593,7 +5688,7 @@ func (x *Figure) String() string {
 func (*Figure) ProtoMessage() {}
 
 func (x *Figure) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5606,7 +5701,7 @@ func (x *Figure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Figure.ProtoReflect.Descriptor instead.
 func (*Figure) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Figure) GetQuery() string {
@@ -5648,7 +5743,7 @@ type EarlyWaves struct {
 
 func (x *EarlyWaves) Reset() {
 	*x = EarlyWaves{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5660,7 +5755,7 @@ func (x *EarlyWaves) String() string {
 func (*EarlyWaves) ProtoMessage() {}
 
 func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5673,7 +5768,7 @@ func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlyWaves.ProtoReflect.Descriptor instead.
 func (*EarlyWaves) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *EarlyWaves) GetBuild() string {
@@ -5704,7 +5799,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5716,7 +5811,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5729,7 +5824,7 @@ func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*StartCanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16, 0}
+	return file_log_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *StartCanaryRound_Side) GetCommit() string {
@@ -5776,7 +5871,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5788,7 +5883,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5801,7 +5896,7 @@ func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*EndCanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17, 0}
+	return file_log_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *EndCanaryRound_Side) GetResult() CanaryRun_Result {
@@ -5868,7 +5963,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5880,7 +5975,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5893,7 +5988,7 @@ func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*CanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18, 0}
+	return file_log_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *CanaryRound_Side) GetRun() *CanaryRun {
@@ -5935,7 +6030,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xa8(\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xb3)\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -6040,7 +6135,10 @@ const file_log_proto_rawDesc = "" +
 	"\x10end_canary_round\x18g \x01(\v2\x1c.fleetwave.v1.EndCanaryRoundH\x00R\x0eendCanaryRound\x12 \n" +
 	"\n" +
 	"let_switch\x18\xa0\x01 \x01(\fH\x00R\tletSwitch\x12$\n" +
-	"\fignore_hosts\x18\xa1\x01 \x01(\fH\x00R\vignoreHosts\x12<\n" +
+	"\fignore_hosts\x18\xa1\x01 \x01(\fH\x00R\vignoreHosts\x129\n" +
+	"\n" +
+	"note_hosts\x18\xd4H \x01(\v2\x17.fleetwave.v1.HostNotesH\x00R\tnoteHosts\x12N\n" +
+	"\x11review_exclusions\x18\xd5H \x01(\v2\x1e.fleetwave.v1.ReviewExclusionsH\x00R\x10reviewExclusions\x12<\n" +
 	"\rnarrow_recall\x18\xa3\x01 \x01(\v2\x14.fleetwave.v1.RecallH\x00R\fnarrowRecall\x12+\n" +
 	"\x05leave\x18\xa2\x01 \x01(\v2\x12.fleetwave.v1.NodeH\x00R\x05leave\x129\n" +
 	"\aapprove\x18\xaa\x01 \x01(\v2\x1c.fleetwave.v1.ApproveRequestH\x00R\aapprove\x12<\n" +
@@ -6142,7 +6240,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
 	"\x0eNameOldRelease\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\xca\x02\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\xea\x02\n" +
 	"\x04Fail\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -6153,7 +6251,12 @@ const file_log_proto_rawDesc = "" +
 	"repeatable\x12:\n" +
 	"\x19failed_only_under_traffic\x18\x8f\x02 \x01(\bR\x16failedOnlyUnderTraffic\x123\n" +
 	"\x15worse_without_control\x18\x90\x02 \x01(\bR\x13worseWithoutControl\x120\n" +
-	"\x14failed_within_a_wave\x18\x9c1 \x01(\bR\x11failedWithinAWave\"E\n" +
+	"\x14failed_within_a_wave\x18\x9c1 \x01(\bR\x11failedWithinAWave\x12\x1e\n" +
+	"\n" +
+	"lost_hosts\x18\xd4H \x01(\bR\tlostHosts\":\n" +
+	"\x10ReviewExclusions\x12\x12\n" +
+	"\x04away\x18\x01 \x01(\fR\x04away\x12\x12\n" +
+	"\x04back\x18\x02 \x01(\fR\x04back\"E\n" +
 	"\fSettleEnding\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x1b\n" +
 	"\tgives_way\x18\x02 \x01(\bR\bgivesWay\"L\n" +
@@ -6497,7 +6600,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -6514,252 +6617,256 @@ var file_log_proto_goTypes = []any{
 	(*Succeed)(nil),                 // 12: fleetwave.v1.Succeed
 	(*NameOldRelease)(nil),          // 13: fleetwave.v1.NameOldRelease
 	(*Fail)(nil),                    // 14: fleetwave.v1.Fail
-	(*SettleEnding)(nil),            // 15: fleetwave.v1.SettleEnding
-	(*GroupCanaries)(nil),           // 16: fleetwave.v1.GroupCanaries
-	(*StartCanaryRound)(nil),        // 17: fleetwave.v1.StartCanaryRound
-	(*EndCanaryRound)(nil),          // 18: fleetwave.v1.EndCanaryRound
-	(*CanaryRound)(nil),             // 19: fleetwave.v1.CanaryRound
-	(*CanaryGroup)(nil),             // 20: fleetwave.v1.CanaryGroup
-	(*SettingsChange)(nil),          // 21: fleetwave.v1.SettingsChange
-	(*Snapshot)(nil),                // 22: fleetwave.v1.Snapshot
-	(*ServiceRecord)(nil),           // 23: fleetwave.v1.ServiceRecord
-	(*Loss)(nil),                    // 24: fleetwave.v1.Loss
-	(*AgedRelease)(nil),             // 25: fleetwave.v1.AgedRelease
-	(*ForgeRecord)(nil),             // 26: fleetwave.v1.ForgeRecord
-	(*ForgeReport)(nil),             // 27: fleetwave.v1.ForgeReport
-	(*StageRecord)(nil),             // 28: fleetwave.v1.StageRecord
-	(*WaitingRelease)(nil),          // 29: fleetwave.v1.WaitingRelease
-	(*EnterStage)(nil),              // 30: fleetwave.v1.EnterStage
-	(*Rotate)(nil),                  // 31: fleetwave.v1.Rotate
-	(*Turns)(nil),                   // 32: fleetwave.v1.Turns
-	(*Recall)(nil),                  // 33: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 34: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 35: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 36: fleetwave.v1.OrderReceipt
-	(*KeyRecords)(nil),              // 37: fleetwave.v1.KeyRecords
-	(*FileChange)(nil),              // 38: fleetwave.v1.FileChange
-	(*BeginRound)(nil),              // 39: fleetwave.v1.BeginRound
-	(*DroppedHold)(nil),             // 40: fleetwave.v1.DroppedHold
-	(*BadFindings)(nil),             // 41: fleetwave.v1.BadFindings
-	(*Baseline)(nil),                // 42: fleetwave.v1.Baseline
-	(*Figure)(nil),                  // 43: fleetwave.v1.Figure
-	(*EarlyWaves)(nil),              // 44: fleetwave.v1.EarlyWaves
-	nil,                             // 45: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 46: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 47: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 48: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 49: fleetwave.v1.CanaryRound.Side
-	nil,                             // 50: fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	nil,                             // 51: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 52: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 53: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 54: fleetwave.v1.Node
-	(*Goal)(nil),                    // 55: fleetwave.v1.Goal
-	(*MemberList)(nil),              // 56: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 57: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 58: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 59: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 60: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 61: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 62: fleetwave.v1.Keys
-	(*Service)(nil),                 // 63: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 64: fleetwave.v1.ServiceOrder
-	(*KeepRequest)(nil),             // 65: fleetwave.v1.KeepRequest
-	(*Secret)(nil),                  // 66: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 67: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 68: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 69: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 70: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 71: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 72: fleetwave.v1.RebuildRequest
-	(*CommitOrder)(nil),             // 73: fleetwave.v1.CommitOrder
-	(*PublishRequest)(nil),          // 74: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 75: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 76: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 77: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 78: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 79: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 80: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 81: fleetwave.v1.Done
-	(Role)(0),                       // 82: fleetwave.v1.Role
-	(*Selector)(nil),                // 83: fleetwave.v1.Selector
-	(Cause)(0),                      // 84: fleetwave.v1.Cause
-	(*Run)(nil),                     // 85: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 86: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 87: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 88: fleetwave.v1.Access
-	(*Release)(nil),                 // 89: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 90: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 91: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 92: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 93: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 94: fleetwave.v1.Incident
-	(*Proposal)(nil),                // 95: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 96: fleetwave.v1.Source
-	(*ApplyServiceResponse)(nil),    // 97: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 98: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 99: fleetwave.v1.CanaryRun.Result
+	(*ReviewExclusions)(nil),        // 15: fleetwave.v1.ReviewExclusions
+	(*SettleEnding)(nil),            // 16: fleetwave.v1.SettleEnding
+	(*GroupCanaries)(nil),           // 17: fleetwave.v1.GroupCanaries
+	(*StartCanaryRound)(nil),        // 18: fleetwave.v1.StartCanaryRound
+	(*EndCanaryRound)(nil),          // 19: fleetwave.v1.EndCanaryRound
+	(*CanaryRound)(nil),             // 20: fleetwave.v1.CanaryRound
+	(*CanaryGroup)(nil),             // 21: fleetwave.v1.CanaryGroup
+	(*SettingsChange)(nil),          // 22: fleetwave.v1.SettingsChange
+	(*Snapshot)(nil),                // 23: fleetwave.v1.Snapshot
+	(*ServiceRecord)(nil),           // 24: fleetwave.v1.ServiceRecord
+	(*Loss)(nil),                    // 25: fleetwave.v1.Loss
+	(*AgedRelease)(nil),             // 26: fleetwave.v1.AgedRelease
+	(*ForgeRecord)(nil),             // 27: fleetwave.v1.ForgeRecord
+	(*ForgeReport)(nil),             // 28: fleetwave.v1.ForgeReport
+	(*StageRecord)(nil),             // 29: fleetwave.v1.StageRecord
+	(*WaitingRelease)(nil),          // 30: fleetwave.v1.WaitingRelease
+	(*EnterStage)(nil),              // 31: fleetwave.v1.EnterStage
+	(*Rotate)(nil),                  // 32: fleetwave.v1.Rotate
+	(*Turns)(nil),                   // 33: fleetwave.v1.Turns
+	(*Recall)(nil),                  // 34: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 35: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 36: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 37: fleetwave.v1.OrderReceipt
+	(*KeyRecords)(nil),              // 38: fleetwave.v1.KeyRecords
+	(*FileChange)(nil),              // 39: fleetwave.v1.FileChange
+	(*BeginRound)(nil),              // 40: fleetwave.v1.BeginRound
+	(*DroppedHold)(nil),             // 41: fleetwave.v1.DroppedHold
+	(*BadFindings)(nil),             // 42: fleetwave.v1.BadFindings
+	(*Baseline)(nil),                // 43: fleetwave.v1.Baseline
+	(*Figure)(nil),                  // 44: fleetwave.v1.Figure
+	(*EarlyWaves)(nil),              // 45: fleetwave.v1.EarlyWaves
+	nil,                             // 46: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 47: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 48: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 49: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 50: fleetwave.v1.CanaryRound.Side
+	nil,                             // 51: fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	nil,                             // 52: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 53: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 54: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 55: fleetwave.v1.Node
+	(*Goal)(nil),                    // 56: fleetwave.v1.Goal
+	(*MemberList)(nil),              // 57: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 58: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 59: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 60: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 61: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 62: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 63: fleetwave.v1.Keys
+	(*Service)(nil),                 // 64: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 65: fleetwave.v1.ServiceOrder
+	(*KeepRequest)(nil),             // 66: fleetwave.v1.KeepRequest
+	(*Secret)(nil),                  // 67: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 68: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 69: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 70: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 71: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 72: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 73: fleetwave.v1.RebuildRequest
+	(*CommitOrder)(nil),             // 74: fleetwave.v1.CommitOrder
+	(*PublishRequest)(nil),          // 75: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 76: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 77: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 78: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 79: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 80: fleetwave.v1.LiftBarRequest
+	(*HostNotes)(nil),               // 81: fleetwave.v1.HostNotes
+	(*ApproveRequest)(nil),          // 82: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 83: fleetwave.v1.Done
+	(Role)(0),                       // 84: fleetwave.v1.Role
+	(*Selector)(nil),                // 85: fleetwave.v1.Selector
+	(Cause)(0),                      // 86: fleetwave.v1.Cause
+	(*Run)(nil),                     // 87: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 88: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 89: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 90: fleetwave.v1.Access
+	(*Release)(nil),                 // 91: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 92: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 93: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 94: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 95: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 96: fleetwave.v1.Incident
+	(*Proposal)(nil),                // 97: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 98: fleetwave.v1.Source
+	(*ApplyServiceResponse)(nil),    // 99: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 100: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 101: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	52,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	52,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	53,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	54,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	53,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	53,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	54,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	55,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
-	36,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
-	55,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	37,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
+	56,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
 	2,   // 7: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	56,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	57,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 9: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	54,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	54,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	57,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	55,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	55,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	58,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 13: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	58,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	59,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	60,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	61,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	62,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	63,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	64,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	64,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	64,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	65,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	66,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	67,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	31,  // 26: fleetwave.v1.Command.rotate:type_name -> fleetwave.v1.Rotate
-	68,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	59,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	60,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	61,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	62,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	63,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	64,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	65,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	65,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	65,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	66,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	67,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	68,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	32,  // 26: fleetwave.v1.Command.rotate:type_name -> fleetwave.v1.Rotate
+	69,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 28: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	69,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	70,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
 	8,   // 30: fleetwave.v1.Command.give_up_builds:type_name -> fleetwave.v1.GiveUpBuilds
-	70,  // 31: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	71,  // 32: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	71,  // 31: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	72,  // 32: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	9,   // 33: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
 	9,   // 34: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	72,  // 35: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	73,  // 36: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
-	73,  // 37: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
-	73,  // 38: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
-	39,  // 39: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	74,  // 40: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	73,  // 35: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	74,  // 36: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	74,  // 37: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	74,  // 38: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
+	40,  // 39: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	75,  // 40: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
 	14,  // 41: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	75,  // 42: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	27,  // 43: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	76,  // 44: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	76,  // 42: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	28,  // 43: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	77,  // 44: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	10,  // 45: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	11,  // 46: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	12,  // 47: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	15,  // 48: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	16,  // 48: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
 	14,  // 49: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	77,  // 50: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	78,  // 51: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	79,  // 52: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	16,  // 53: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	17,  // 54: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	18,  // 55: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	33,  // 56: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	54,  // 57: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	80,  // 58: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	30,  // 59: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	81,  // 60: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	81,  // 61: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	41,  // 62: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
-	13,  // 63: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	54,  // 64: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	56,  // 65: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 66: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	54,  // 67: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	82,  // 68: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	52,  // 69: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	83,  // 70: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	45,  // 71: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	52,  // 72: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	42,  // 73: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
-	46,  // 74: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	84,  // 75: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	47,  // 76: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	48,  // 77: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	17,  // 78: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	49,  // 79: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	52,  // 80: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	52,  // 81: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	85,  // 82: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	86,  // 83: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 84: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	52,  // 85: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	54,  // 86: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 87: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	56,  // 88: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	23,  // 89: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	36,  // 90: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	87,  // 91: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	87,  // 92: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	66,  // 93: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	88,  // 94: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 95: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	37,  // 96: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	89,  // 97: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	63,  // 98: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	55,  // 99: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	41,  // 100: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	42,  // 101: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
-	44,  // 102: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	90,  // 103: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	91,  // 104: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	69,  // 105: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	35,  // 106: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	92,  // 107: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	9,   // 108: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	40,  // 109: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	24,  // 110: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	25,  // 111: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	50,  // 112: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	34,  // 113: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	34,  // 114: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	21,  // 115: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	33,  // 116: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	20,  // 117: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	93,  // 118: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	19,  // 119: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	94,  // 120: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	32,  // 121: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	28,  // 122: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	26,  // 123: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	26,  // 124: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	38,  // 125: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	85,  // 126: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	63,  // 127: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	89,  // 128: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	95,  // 129: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	66,  // 130: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	96,  // 131: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	51,  // 132: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	95,  // 133: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	89,  // 134: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	29,  // 135: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	89,  // 136: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	89,  // 137: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	52,  // 138: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	93,  // 139: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	94,  // 140: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	92,  // 141: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	92,  // 142: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	84,  // 143: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	52,  // 144: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	97,  // 145: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	54,  // 146: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	98,  // 147: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	92,  // 148: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	52,  // 149: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	43,  // 150: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	99,  // 151: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	93,  // 152: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	89,  // 153: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	154, // [154:154] is the sub-list for method output_type
-	154, // [154:154] is the sub-list for method input_type
-	154, // [154:154] is the sub-list for extension type_name
-	154, // [154:154] is the sub-list for extension extendee
-	0,   // [0:154] is the sub-list for field type_name
+	78,  // 50: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	79,  // 51: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	80,  // 52: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	17,  // 53: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	18,  // 54: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	19,  // 55: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	81,  // 56: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
+	15,  // 57: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
+	34,  // 58: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	55,  // 59: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	82,  // 60: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	31,  // 61: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	83,  // 62: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	83,  // 63: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	42,  // 64: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	13,  // 65: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	55,  // 66: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	57,  // 67: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 68: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	55,  // 69: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	84,  // 70: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	53,  // 71: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	85,  // 72: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	46,  // 73: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	53,  // 74: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	43,  // 75: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
+	47,  // 76: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	86,  // 77: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	48,  // 78: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	49,  // 79: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	18,  // 80: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	50,  // 81: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	53,  // 82: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	53,  // 83: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	87,  // 84: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	88,  // 85: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 86: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	53,  // 87: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	55,  // 88: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 89: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	57,  // 90: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	24,  // 91: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	37,  // 92: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	89,  // 93: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	89,  // 94: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	67,  // 95: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	90,  // 96: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 97: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	38,  // 98: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	91,  // 99: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	64,  // 100: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	56,  // 101: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	42,  // 102: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	43,  // 103: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
+	45,  // 104: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	92,  // 105: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	93,  // 106: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	70,  // 107: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	36,  // 108: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	94,  // 109: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	9,   // 110: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	41,  // 111: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	25,  // 112: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	26,  // 113: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	51,  // 114: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	35,  // 115: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	35,  // 116: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	22,  // 117: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	34,  // 118: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	21,  // 119: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	95,  // 120: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	20,  // 121: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	96,  // 122: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	33,  // 123: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	29,  // 124: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	27,  // 125: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	27,  // 126: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	39,  // 127: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	87,  // 128: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	64,  // 129: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	91,  // 130: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	97,  // 131: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	67,  // 132: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	98,  // 133: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	52,  // 134: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	97,  // 135: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	91,  // 136: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	30,  // 137: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	91,  // 138: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	91,  // 139: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	53,  // 140: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	95,  // 141: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	96,  // 142: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	94,  // 143: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	94,  // 144: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	86,  // 145: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	53,  // 146: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	99,  // 147: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	55,  // 148: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	100, // 149: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	94,  // 150: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	53,  // 151: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	44,  // 152: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	101, // 153: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	95,  // 154: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	91,  // 155: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	156, // [156:156] is the sub-list for method output_type
+	156, // [156:156] is the sub-list for method input_type
+	156, // [156:156] is the sub-list for extension type_name
+	156, // [156:156] is the sub-list for extension extendee
+	0,   // [0:156] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6832,6 +6939,8 @@ func file_log_proto_init() {
 		(*Command_EndCanaryRound)(nil),
 		(*Command_LetSwitch)(nil),
 		(*Command_IgnoreHosts)(nil),
+		(*Command_NoteHosts)(nil),
+		(*Command_ReviewExclusions)(nil),
 		(*Command_NarrowRecall)(nil),
 		(*Command_Leave)(nil),
 		(*Command_Approve)(nil),
@@ -6844,14 +6953,14 @@ func file_log_proto_init() {
 		(*Command_KeepHome)(nil),
 	}
 	file_log_proto_msgTypes[1].OneofWrappers = []any{}
-	file_log_proto_msgTypes[42].OneofWrappers = []any{}
+	file_log_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

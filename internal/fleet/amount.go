@@ -31,6 +31,12 @@ func MayIgnore(p *api.Policy, hosts int) int {
 	return min(HostsIn(p.GetIgnoreSilent().GetMax(), hosts), hosts/2)
 }
 
+// MayIgnoreSlow is MayIgnore for the rule ignore_slow, given how many hosts are ignored for their silence. The two together never take
+// more than half.
+func MayIgnoreSlow(p *api.Policy, hosts, silent int) int {
+	return max(0, min(HostsIn(p.GetIgnoreSlow().GetMax(), hosts), hosts/2-silent))
+}
+
 // DescribeAmount returns an amount as a service file has it.
 func DescribeAmount(a *api.Amount) string {
 	if a.GetHosts() > 0 {

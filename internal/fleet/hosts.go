@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -35,6 +36,26 @@ func Selects(s *api.Selector, host *api.Node) bool {
 
 // MayBeMissing is how many of the counted hosts a success can do without: 0.5%, rounded down.
 func MayBeMissing(counted int) int { return counted / 200 }
+
+// TakesMostHosts begins the refusal of an exclusion that must be confirmed. The names of services follow it.
+const TakesMostHosts = "this needs confirming, since it would leave out of the count most hosts of"
+
+// ExcludeCommand returns the command line that excludes the hosts of a selector. No name or label needs quoting.
+func ExcludeCommand(hosts *api.Selector, reason string) string {
+	which := "-l " + strings.ReplaceAll(DescribeSelector(hosts), " ", " -l ")
+	if names := hosts.GetLabels()["name"]; names != nil && len(hosts.Labels) == 1 {
+		which = strings.Join(names.AnyOf, " ")
+	}
+	return "fleetwave hosts exclude " + which + " --reason " + reason
+}
+
+// BottleneckName is "disk", "link" or "processor", or is empty if the bottleneck is unknown.
+func BottleneckName(b api.Bottleneck) string {
+	if b == api.Bottleneck_BOTTLENECK_UNSPECIFIED {
+		return ""
+	}
+	return strings.ToLower(strings.TrimPrefix(b.String(), "BOTTLENECK_"))
+}
 
 // MaxCanaryGroups limits the assignments that canaries add to a goal.
 const MaxCanaryGroups = 64
@@ -127,4 +148,35 @@ func Hosts(encoded []byte) *roaring.Bitmap {
 		panic("replicated state: " + err.Error())
 	}
 	return set
+}
+
+// DecodeHostSets is DecodeHosts for several sets.
+func DecodeHostSets(encoded ...[]byte) (sets []*roaring.Bitmap, err error) {
+	for _, one := range encoded {
+		set, err := DecodeHosts(one)
+		if err != nil {
+			return nil, err
+		}
+		sets = append(sets, set)
+	}
+	return sets, nil
+}
+
+// FirstHosts returns the n hosts with the lowest numbers, or all if there are fewer.
+func FirstHosts(hosts *roaring.Bitmap, n int) *roaring.Bitmap {
+	first := roaring.New()
+	for it := hosts.Iterator(); it.HasNext() && n > 0; n-- {
+		first.Add(it.Next())
+	}
+	return first
+}
+
+// FirstNames writes the first few of some names, and how many more there are.
+func FirstNames(names []string) string {
+	const maxNamed = 5
+	text := strings.Join(names[:min(len(names), maxNamed)], ", ")
+	if len(names) > maxNamed {
+		text += fmt.Sprintf(" and %d more", len(names)-maxNamed)
+	}
+	return text
 }

@@ -230,6 +230,11 @@ func CheckService(s *api.Service) error {
 			"rollout.ignore_silent.after must be between %v and %v", minSilence, maxEvery)
 		need(validAmount(rule.Max, 50), "rollout.ignore_silent.max must be a number of hosts, or a share up to 50%%")
 	}
+	if rule := p.GetIgnoreSlow(); rule != nil {
+		need(rule.AfterMs >= minSilence.Milliseconds() && rule.AfterMs <= MaxDeadline.Milliseconds(),
+			"rollout.ignore_slow.after must be between %v and %v", minSilence, MaxDeadline)
+		need(validAmount(rule.Max, 50), "rollout.ignore_slow.max must be a number of hosts, or a share up to 50%%")
+	}
 
 	need(p.GetEveryMs() >= 0 && p.GetEveryMs() <= maxEvery.Milliseconds(), "rollout.every must be between 0 and %v", maxEvery)
 	need(p.GetEveryMs() == 0 || s.GetSource() != nil, "rollout.every spaces the rollouts of merged commits, so it needs a source")

@@ -24,8 +24,10 @@ type directory struct {
 	changes []*api.Node
 
 	excluded *roaring.Bitmap
-	regions  []*Region
-	labels   labelIndex
+	// excludedUntil has those of them whose exclusion ends by itself, by how it does.
+	excludedUntil map[api.Node_ExclusionEnds]*roaring.Bitmap
+	regions       []*Region
+	labels        labelIndex
 }
 
 // A Region is the hosts of one region that are not retired.
@@ -43,6 +45,9 @@ type Rack struct {
 
 func newDirectory(nodes []*api.Node) *directory {
 	d := &directory{byName: map[string]*api.Node{}, byNumber: make([]*api.Node, 1), serialsOf: map[string][]uint64{}, excluded: roaring.New(), labels: newLabelIndex()}
+	d.excludedUntil = map[api.Node_ExclusionEnds]*roaring.Bitmap{
+		api.Node_EXCLUSION_ENDS_AFTER_ABSENCE: roaring.New(), api.Node_EXCLUSION_ENDS_ON_RETURN: roaring.New(),
+	}
 	for _, n := range nodes {
 		d.put(n)
 	}
@@ -58,8 +63,12 @@ func (d *directory) clone() *directory {
 			regions[i].Racks = append(regions[i].Racks, &Rack{rack.Name, rack.Hosts.Clone()})
 		}
 	}
+	excludedUntil := maps.Clone(d.excludedUntil)
+	for ends, hosts := range excludedUntil {
+		excludedUntil[ends] = hosts.Clone()
+	}
 	// Without the fields' names, this stops compiling if one is added.
-	return &directory{maps.Clone(d.byName), slices.Clone(d.byNumber), maps.Clone(d.serialsOf), slices.Clone(d.changes), d.excluded.Clone(), regions, d.labels.clone()}
+	return &directory{maps.Clone(d.byName), slices.Clone(d.byNumber), maps.Clone(d.serialsOf), slices.Clone(d.changes), d.excluded.Clone(), excludedUntil, regions, d.labels.clone()}
 }
 
 // put adds or replaces a node, whose version must be the highest yet.
@@ -82,6 +91,9 @@ func (d *directory) put(n *api.Node) {
 	}
 	d.byNumber[n.Number] = n
 	Mark(d.excluded, n.Number, n.ExcludedBecause != "")
+	for ends, hosts := range d.excludedUntil {
+		Mark(hosts, n.Number, n.ExcludedBecause != "" && n.ExclusionEnds == ends && !n.Retired)
+	}
 	if old != nil {
 		d.place(old, false)
 	}
@@ -112,6 +124,11 @@ func Mark(set *roaring.Bitmap, number uint32, in bool) {
 	} else {
 		set.Remove(number)
 	}
+}
+
+// ExcludedUntil returns the excluded hosts whose exclusion is to end by itself in some way. The caller must not change the set.
+func (d *directory) ExcludedUntil(ends api.Node_ExclusionEnds) *roaring.Bitmap {
+	return d.excludedUntil[ends]
 }
 
 // Node returns the node of that name, or nil.

@@ -29,7 +29,8 @@ func (reg *Registry) ForgottenHost(who *api.Node) *api.Node {
 	return &api.Node{
 		Name: who.Name, Role: who.Role, Region: who.Region, Rack: who.Rack, Address: who.Address, Number: who.Number,
 		Labels: who.Labels, LabelsVersion: who.LabelsVersion, PublicKey: who.PublicKey, KeySerial: serial,
-		ExcludedBecause: old.GetExcludedBecause(), Retired: old.GetRetired() && !reg.predatesLossOf(old, who),
+		ExcludedBecause: old.GetExcludedBecause(), ExclusionEnds: old.GetExclusionEnds(),
+		Retired: old.GetRetired() && !reg.predatesLossOf(old, who),
 	}
 }
 

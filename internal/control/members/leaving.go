@@ -26,8 +26,8 @@ func (reg *Registry) HasLeft(who *api.Node) bool {
 	return n.GetLeft() && bytes.Equal(n.PublicKey, who.PublicKey)
 }
 
-// leave retires a host at its own request. Running rollouts go on counting it: otherwise whoever stole its key could turn
-// a failure on that host into a success.
+// leave retires a host at its own request. Running rollouts go on counting it, until the leader finds that their builds
+// have not driven it away.
 func (reg Editor) leave(who *api.Node) error {
 	if err := reg.CheckLeave(who); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -150,7 +151,8 @@ func (reg Editor) enrol(n *api.Node) *api.Node {
 		return old
 	case old != nil:
 		reg.revoke(old)
-		n.Number, n.ExcludedBecause, n.KeySerial = old.Number, old.ExcludedBecause, reg.nextKeySerial()
+		n.Number, n.KeySerial = old.Number, reg.nextKeySerial()
+		n.ExcludedBecause, n.ExclusionEnds = old.ExcludedBecause, old.ExclusionEnds
 		if maps.Equal(old.Labels, n.Labels) {
 			n.LabelsVersion = old.LabelsVersion
 		}
@@ -208,14 +210,18 @@ func (reg Editor) moveNode(moved *api.Node) error {
 
 func (reg Editor) changeNode(by string, change *api.ChangeNodeRequest) error {
 	n := proto.CloneOf(reg.byName[change.Name])
-	counting := change.Action == api.ChangeNodeRequest_ACTION_EXCLUDE || change.Action == api.ChangeNodeRequest_ACTION_INCLUDE
+	excludes := change.Action == api.ChangeNodeRequest_ACTION_EXCLUDE
 	switch {
+	case !excludes && (change.UntilIncluded || change.Confirmed):
+		return rejection.Invalidf("only an exclusion takes until_included and confirmed")
+	case excludes || change.Action == api.ChangeNodeRequest_ACTION_INCLUDE:
+		return reg.changeCount(by, change)
+	case change.Hosts != nil:
+		return rejection.Invalidf("only exclude and include take a selector: name one node")
 	case n == nil:
 		return rejection.NotFoundf("no node is called %s: `fleetwave hosts` lists them", change.Name)
 	case n.Role == api.Role_ROLE_CONTROLLER:
 		return rejection.Invalidf("%s is a controller: change those with `fleetwave controllers`", n.Name)
-	case counting && n.Role != api.Role_ROLE_HOST:
-		return rejection.Invalidf("%s is a %s, and only hosts are counted", n.Name, fleet.RoleName(n.Role))
 	case change.Action >= api.ChangeNodeRequest_ACTION_LABEL && (n.Role != api.Role_ROLE_HOST || n.Retired):
 		return rejection.Invalidf("%s is not a host of the fleet", n.Name)
 	case n.Name == by:
@@ -224,13 +230,6 @@ func (reg Editor) changeNode(by string, change *api.ChangeNodeRequest) error {
 
 	var did string
 	switch change.Action {
-	case api.ChangeNodeRequest_ACTION_EXCLUDE:
-		if change.Reason == "" {
-			return rejection.Invalidf("taking a host out of the count needs a reason")
-		}
-		did, n.ExcludedBecause = "excluded", change.Reason
-	case api.ChangeNodeRequest_ACTION_INCLUDE:
-		did, n.ExcludedBecause = "included", ""
 	case api.ChangeNodeRequest_ACTION_RETIRE:
 		if err := reg.services.CheckNoLastCopy(n); err != nil {
 			return err
@@ -253,10 +252,8 @@ func (reg Editor) changeNode(by string, change *api.ChangeNodeRequest) error {
 		return rejection.Invalidf("say what to do with %s: exclude, include, retire or revoke", n.Name)
 	}
 	reg.putNode(n)
-	if change.Action == api.ChangeNodeRequest_ACTION_RETIRE || change.Action == api.ChangeNodeRequest_ACTION_EXCLUDE {
-		reg.services.Uncount(n.Number)
-	} else if change.Action == api.ChangeNodeRequest_ACTION_INCLUDE {
-		reg.services.Recount(n.Number)
+	if change.Action == api.ChangeNodeRequest_ACTION_RETIRE {
+		reg.services.Uncount(roaring.BitmapOf(n.Number))
 	}
 	reg.Record(by, "%s %s%s", did, n.Name, fleet.Suffix(": ", change.Reason))
 	return nil

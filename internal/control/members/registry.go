@@ -5,6 +5,8 @@
 package members
 
 import (
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/orders"
 )
@@ -27,10 +29,12 @@ type Services interface {
 	GivesMoreSecrets(host, than *api.Node) bool
 	// CheckNoLastCopy refuses to let a store go if no other is known to have one of its builds.
 	CheckNoLastCopy(n *api.Node) error
+	// LosingMostTo names the services that would have most of their hosts out of the count, if these were excluded too.
+	LosingMostTo(hosts *roaring.Bitmap) []string
 
-	// Uncount takes a host out of the count of every running rollout, and Recount puts it back wherever it has a place.
-	Uncount(host uint32)
-	Recount(host uint32)
+	// Uncount takes hosts out of the count of every running rollout, and Recount puts them back wherever they have a place.
+	Uncount(hosts *roaring.Bitmap)
+	Recount(hosts *roaring.Bitmap)
 	// Relabelled does whichever of those a host's new labels call for.
 	Relabelled(host uint32)
 	// ForgetStore removes a store from the holders of every build.

@@ -3,6 +3,8 @@ package state
 import (
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/control/track"
@@ -51,17 +53,27 @@ func (s nodeEffects) CheckNoLastCopy(n *api.Node) error {
 	return nil
 }
 
-func (s nodeEffects) Uncount(host uint32) {
-	s.changeEach(func(svc *Service) bool { return svc.editTrack().Uncount(host) })
+func (s nodeEffects) LosingMostTo(hosts *roaring.Bitmap) (names []string) {
+	for _, svc := range s.Services() {
+		if !svc.Deleted && svc.ExcludesMost(hosts) {
+			names = append(names, svc.Name())
+		}
+	}
+	return names
 }
 
-func (s nodeEffects) Recount(host uint32) {
-	s.changeEach(func(svc *Service) bool { return svc.editTrack().Recount(host) })
+func (s nodeEffects) Uncount(hosts *roaring.Bitmap) {
+	s.changeEach(func(svc *Service) bool { return svc.editTrack().Uncount(hosts) })
 }
 
-func (s nodeEffects) Relabelled(host uint32) {
+func (s nodeEffects) Recount(hosts *roaring.Bitmap) {
+	s.changeEach(func(svc *Service) bool { return svc.editTrack().Recount(hosts) })
+}
+
+func (s nodeEffects) Relabelled(number uint32) {
+	host := roaring.BitmapOf(number)
 	s.changeEach(func(svc *Service) bool {
-		return svc.Running() != nil && !svc.Countable().Contains(host) && svc.editTrack().Uncount(host)
+		return svc.Running() != nil && !svc.Countable().Contains(number) && svc.editTrack().Uncount(host)
 	})
 	s.Recount(host)
 }

@@ -61,6 +61,8 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 		return nil, tr.letSwitch(kind.LetSwitch)
 	case *api.Command_IgnoreHosts:
 		return nil, tr.ignoreHosts(kind.IgnoreHosts)
+	case *api.Command_NoteHosts:
+		return nil, tr.noteHosts(kind.NoteHosts)
 	}
 	return nil, tr.editBranch().Apply(cmd)
 }

@@ -12,37 +12,49 @@ import (
 
 // This file has the ways in which a host comes to count, or stops counting, after it has enrolled.
 
-// Uncount takes a host out of the count of a service's running rollout for good, and reports whether it was in.
-func (tr Editor) Uncount(number uint32) bool {
-	r := tr.Running()
-	if r == nil {
-		return false
-	}
-	counted, ignored := fleet.Hosts(r.CountedHosts), fleet.Hosts(r.IgnoredHosts)
-	if counted.CheckedRemove(number) || ignored.CheckedRemove(number) {
-		setCount(r, counted, ignored)
-		tr.UncountedHosts = fleet.EncodeHosts(roaring.Or(fleet.Hosts(tr.UncountedHosts), roaring.BitmapOf(number)))
-		return true
-	}
-	return false
+// CountableIn returns the hosts that a rollout counts, or would without the rules ignore_silent and ignore_slow.
+func CountableIn(r *api.Rollout) *roaring.Bitmap {
+	return roaring.FastOr(fleet.Hosts(r.GetCountedHosts()), fleet.Hosts(r.GetIgnoredHosts()), fleet.Hosts(r.GetHostNotes().GetSlow()))
 }
 
-// Recount undoes uncount if a host has its place again, and reports whether it has. A rollout that has lost all its hosts is about to end.
-func (tr Editor) Recount(number uint32) bool {
-	r, uncounted := tr.Running(), fleet.Hosts(tr.UncountedHosts)
-	if r.GetHostCount() == 0 || !uncounted.CheckedRemove(number) || !tr.countableIn(int(r.StageIndex)).Contains(number) {
+// Uncount takes hosts out of the count of the running rollout for good, and reports whether any was in.
+func (tr Editor) Uncount(hosts *roaring.Bitmap) bool {
+	countable := CountableIn(tr.Running())
+	if !countable.Intersects(hosts) {
 		return false
 	}
-	all := roaring.FastOr(fleet.Hosts(r.CountedHosts), fleet.Hosts(r.IgnoredHosts), roaring.BitmapOf(number))
-	ignored := tr.ignoredAmong(all)
-	setCount(r, roaring.AndNot(all, ignored), ignored)
-	tr.UncountedHosts = fleet.EncodeIfAny(uncounted)
+	tr.divideCount(roaring.AndNot(countable, hosts))
+	tr.UncountedHosts = fleet.EncodeHosts(roaring.Or(fleet.Hosts(tr.UncountedHosts), roaring.And(countable, hosts)))
 	return true
 }
 
-func setCount(r *api.Rollout, counted, ignored *roaring.Bitmap) {
-	r.CountedHosts, r.HostCount = fleet.EncodeHosts(counted), uint32(counted.GetCardinality())
-	r.IgnoredHosts = fleet.EncodeIfAny(ignored)
+// Recount undoes Uncount for the hosts that have their places again, and reports whether any has. A rollout that has lost all its hosts
+// is about to end.
+func (tr Editor) Recount(hosts *roaring.Bitmap) bool {
+	r, uncounted := tr.Running(), fleet.Hosts(tr.UncountedHosts)
+	if r.GetHostCount() == 0 || !uncounted.Intersects(hosts) {
+		return false
+	}
+	back := roaring.FastAnd(uncounted, hosts, tr.countableIn(int(r.StageIndex)))
+	if back.IsEmpty() {
+		return false
+	}
+	tr.divideCount(roaring.Or(CountableIn(r), back))
+	tr.UncountedHosts = fleet.EncodeIfAny(roaring.AndNot(uncounted, back))
+	return true
+}
+
+// divideCount divides the running rollout's countable hosts into the silent, the slow and the counted.
+func (tr Editor) divideCount(hosts *roaring.Bitmap) {
+	r, silent := tr.Running(), tr.ignoredAmong(hosts)
+	counted := roaring.AndNot(hosts, silent)
+	if r.HostNotes.GetSlow() != nil {
+		room := fleet.MayIgnoreSlow(tr.Spec.Policy, int(hosts.GetCardinality()), int(silent.GetCardinality()))
+		slow := fleet.FirstHosts(roaring.And(counted, fleet.Hosts(r.HostNotes.Slow)), room)
+		counted.AndNot(slow)
+		editNotes(r).Slow = fleet.EncodeIfAny(slow)
+	}
+	r.CountedHosts, r.HostCount, r.IgnoredHosts = fleet.EncodeHosts(counted), uint32(counted.GetCardinality()), fleet.EncodeIfAny(silent)
 }
 
 // Countable returns the members that no operator has taken out of the count, and that are not canaries.
@@ -63,9 +75,7 @@ func (tr *Track) ignoredAmong(hosts *roaring.Bitmap) *roaring.Bitmap {
 	if tr.IgnoredHosts == nil {
 		return roaring.New()
 	}
-	ignored := roaring.And(hosts, fleet.Hosts(tr.IgnoredHosts)).ToArray()
-	limit := fleet.MayIgnore(tr.Spec.Policy, int(hosts.GetCardinality()))
-	return roaring.BitmapOf(ignored[:min(len(ignored), limit)]...)
+	return fleet.FirstHosts(roaring.And(hosts, fleet.Hosts(tr.IgnoredHosts)), fleet.MayIgnore(tr.Spec.Policy, int(hosts.GetCardinality())))
 }
 
 // ignoreHosts replaces the hosts that are out of the count for their silence, in the running rollout too.
@@ -79,7 +89,7 @@ func (tr Editor) ignoreHosts(encoded []byte) error {
 	}
 	by, before := "rollout.ignore_silent of "+tr.Name(), fleet.Hosts(tr.IgnoredHosts)
 	if added := tr.registry.HostNames(roaring.AndNot(hosts, before)); len(added) > 0 {
-		tr.registry.Record(by, "stopped counting %s, silent for %v or gone for good",
+		tr.registry.Record(by, "stopped counting %s, silent for %v",
 			strings.Join(added, ", "), fleet.Millis(tr.Spec.Policy.IgnoreSilent.AfterMs))
 	}
 	if removed := tr.registry.HostNames(roaring.AndNot(before, hosts)); len(removed) > 0 {
@@ -87,16 +97,7 @@ func (tr Editor) ignoreHosts(encoded []byte) error {
 	}
 	tr.IgnoredHosts = fleet.EncodeIfAny(hosts)
 	if r := tr.Running(); r != nil {
-		all := roaring.Or(fleet.Hosts(r.CountedHosts), fleet.Hosts(r.IgnoredHosts))
-		ignored := tr.ignoredAmong(all)
-		setCount(r, roaring.AndNot(all, ignored), ignored)
+		tr.divideCount(CountableIn(r))
 	}
 	return nil
-}
-
-// nameIgnored adds to a success the hosts that the rule ignore_silent kept out of its count.
-func (tr *Track) nameIgnored(r *api.Rollout, ending *api.Ending) {
-	if ending.Ignored = tr.registry.HostNames(fleet.Hosts(r.IgnoredHosts)); len(ending.Ignored) > 0 {
-		ending.Reason += shareWith(r, ending, "the silent hosts that are out of the count", ending.Ignored)
-	}
 }

@@ -2,7 +2,6 @@ package track
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -15,22 +14,31 @@ func (tr *Track) excludedIn(stage int) *roaring.Bitmap {
 	return roaring.And(tr.registry.Excluded(), tr.HostsIn(stage))
 }
 
-// nameExcluded adds to a success the hosts that an order, before the rollout or during it, kept out of its count.
-func (tr *Track) nameExcluded(r *api.Rollout, ending *api.Ending) {
-	hosts := roaring.Or(fleet.Hosts(r.ExcludedHosts), fleet.Hosts(tr.UncountedHosts))
-	hosts.AndNot(roaring.FastOr(fleet.Hosts(r.CountedHosts), fleet.Hosts(r.CanaryHosts), fleet.Hosts(r.IgnoredHosts)))
-	if ending.Excluded = tr.registry.HostNames(hosts); len(ending.Excluded) > 0 {
-		ending.Reason += shareWith(r, ending, "the hosts that an operator took out of the count", ending.Excluded)
+// ExcludesMost reports whether excluding some hosts would leave fewer to count than before, and under half of the service's.
+func (tr *Track) ExcludesMost(hosts *roaring.Bitmap) bool {
+	if !tr.Members().Intersects(hosts) {
+		return false
 	}
+	all, countable := roaring.AndNot(tr.Members(), tr.outOfCountAsCanaries()), tr.Countable()
+	return countable.Intersects(hosts) && 2*roaring.AndNot(countable, hosts).GetCardinality() < all.GetCardinality()
 }
 
-// shareWith gives the share of healthy hosts among all that an ending has named so far.
-func shareWith(r *api.Rollout, ending *api.Ending, who string, hosts []string) string {
-	const maxNamed = 5
-	names := strings.Join(hosts[:min(len(hosts), maxNamed)], ", ")
-	if len(hosts) > maxNamed {
-		names += fmt.Sprintf(" and %d more", len(hosts)-maxNamed)
+// nameUncounted adds to a success the hosts that a rule, an order or their leaving kept out of its count. After each kind it gives
+// the share of healthy hosts among all that have been named so far.
+func (tr *Track) nameUncounted(r *api.Rollout, ending *api.Ending) {
+	ending.AllCount = r.HostCount + uint32(len(ending.Canaries))
+	name := func(hosts *roaring.Bitmap, who string) []string {
+		names := tr.registry.HostNames(hosts)
+		if ending.AllCount += uint32(len(names)); len(names) > 0 {
+			share := 100 * float64(ending.HealthyCount) / float64(ending.AllCount)
+			ending.Reason += fmt.Sprintf("; %.1f%% of all %d, with %s (%s)", share, ending.AllCount, who, fleet.FirstNames(names))
+		}
+		return names
 	}
-	all := int(r.HostCount) + len(ending.Canaries) + len(ending.Ignored) + len(ending.Excluded)
-	return fmt.Sprintf("; %.1f%% of all %d, with %s (%s)", 100*float64(ending.HealthyCount)/float64(all), all, who, names)
+	excluded := roaring.Or(fleet.Hosts(r.ExcludedHosts), fleet.Hosts(tr.UncountedHosts))
+	excluded.AndNot(roaring.Or(CountableIn(r), fleet.Hosts(r.CanaryHosts)))
+	ending.Ignored = name(fleet.Hosts(r.IgnoredHosts), "the silent hosts that are out of the count")
+	ending.Slow = name(fleet.Hosts(r.HostNotes.GetSlow()), "the slow hosts that are out of the count")
+	ending.Left = name(fleet.Hosts(r.HostNotes.GetLeft()), "the hosts that have left the fleet")
+	ending.Excluded = name(excluded, "the hosts that an operator took out of the count")
 }

@@ -286,6 +286,9 @@ func (tr Editor) openWave(open *api.OpenWave) error {
 		}
 		if wave == 0 {
 			tr.beginTurns(r)
+		} else if tr.registry.NotesHosts() {
+			notes := editNotes(r)
+			notes.FinishedWaves = append(notes.FinishedWaves, tr.WaveHosts)
 		}
 		r.Waves = append(r.Waves, &api.Wave{Size: uint32(WaveSize(r, wave)), Opened: tr.registry.Now()})
 		tr.recordBaseline(open.Baseline)
@@ -348,8 +351,7 @@ func (tr Editor) succeed(cmd *api.Command, success *api.Succeed) error {
 		ending.Reason += fmt.Sprintf(" (%.1f%% of %d, with the %d canaries that are out of the count)",
 			100*float64(healthy)/float64(all), all, len(ending.Canaries))
 	}
-	tr.nameIgnored(r, ending)
-	tr.nameExcluded(r, ending)
+	tr.nameUncounted(r, ending)
 	for _, number := range roaring.AndNot(counted, proven).ToArray() {
 		ending.Missing = append(ending.Missing, &api.MissingHost{
 			Name: tr.registry.Host(number).Name, Reason: cmp.Or(success.Reasons[number], "gave no proof of health"),
@@ -392,6 +394,9 @@ func (tr Editor) fail(cmd *api.Command, failure *api.Fail) error {
 	case cause == api.Cause_CAUSE_STALLED && (opened || r.HostCount == 0), cause == api.Cause_CAUSE_DEADLINE && tr.registry.FleetTime() >= GiveUpAt(r):
 		tr.EndRolledBack(cmd.Decided, cause, failure.Reason)
 		r.Ending.FailedOnlyUnderTraffic, r.Ending.WorseWithoutControl = failure.FailedOnlyUnderTraffic, failure.WorseWithoutControl
+		if r.Ending.LostHosts = failure.LostHosts; failure.LostHosts && r.StageIndex == 0 && err == nil {
+			tr.EarlyWaves = &api.EarlyWaves{Build: r.Release.Build, Hosts: fleet.EncodeIfAny(hosts)}
+		}
 		if failure.Repeatable && cause == api.Cause_CAUSE_DEADLINE {
 			tr.giveWay(r)
 		}
@@ -426,7 +431,7 @@ func (tr Editor) EndRolledBack(decided *api.Stamp, cause api.Cause, reason strin
 func (tr Editor) end(ending *api.Ending) {
 	r := tr.Running()
 	ending.Ended, ending.Decided = tr.registry.Now(), cmp.Or(ending.Decided, tr.registry.Now())
-	r.Ending, r.ExcludedHosts = ending, nil
+	r.Ending, r.ExcludedHosts, r.HostNotes = ending, nil, nil
 	r.CountedHosts, r.CanaryHosts, r.IgnoredHosts, tr.WaveHosts, tr.UncountedHosts = nil, nil, nil, nil, nil
 	if !TakingTurnsBack(tr.Turns) {
 		tr.Turns = nil

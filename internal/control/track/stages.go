@@ -79,7 +79,7 @@ func (tr *Track) placedIn(stage int, counting *api.Rollout) *roaring.Bitmap {
 	tr.Members()
 	moving := roaring.Xor(fleet.Hosts(tr.Stages[stage].Hosts), tr.selected[stage])
 	if !moving.IsEmpty() {
-		moving.And(roaring.FastOr(fleet.Hosts(counting.GetCountedHosts()), fleet.Hosts(counting.GetIgnoredHosts()), tr.registry.OffRecord(moving)))
+		moving.And(roaring.Or(CountableIn(counting), tr.registry.OffRecord(moving)))
 	}
 	return roaring.Xor(tr.selected[stage], moving)
 }
@@ -91,7 +91,7 @@ func (tr *Track) checkStaysInStage(host *api.Node) error {
 	if r == nil || int(r.StageIndex) == tr.LastStage() || !fleet.Selects(tr.Spec.Hosts, host) {
 		return nil
 	}
-	counted := fleet.Hosts(r.CountedHosts).Contains(host.Number) || fleet.Hosts(r.IgnoredHosts).Contains(host.Number)
+	counted := CountableIn(r).Contains(host.Number)
 	inAWave := fleet.Hosts(tr.WaveHosts).Contains(host.Number) // It stays there if it is excluded or retired.
 	if (counted || inAWave) && fleet.StageOf(tr.Spec.Stages, host) > int(r.StageIndex) {
 		return rejection.Conflictf("%s cannot leave stage %s of %s while rollout %s is counting it, or has reached it: freeze the service, and wait for it or abort it",
@@ -217,6 +217,7 @@ func (tr *Track) waveAssignment(r *api.Rollout) *api.Assignment {
 	stage := int(r.StageIndex)
 	a := tr.stageAssignment(stage, tr.WaveHosts)
 	a.Release, a.Fallback, a.OlderGood = r.Release, tr.StableIn(stage), tr.olderGoodIn(stage, r.Release, tr.StableIn(stage))
+	a.BakeMs = r.Policy.BakeMs
 	if InLastWave(r) && stage < tr.LastStage() {
 		a.Hosts = tr.Stages[stage].Hosts
 	} else {
