@@ -70,9 +70,9 @@ test-all: build
 	$(TEST) $(PACKAGES)
 
 # The tests of cmd/fleetwave-lab only drive programs that are built apart, which the detector cannot see into. Those of
-# state, rollout and explore play thousands of runs in virtual time, each on a single goroutine, so it would only slow them down.
+# state, reports, rollout and explore play thousands of runs in virtual time, each on a single goroutine, so it would only slow them down.
 race:
-	CGO_ENABLED=1 $(TEST) -race $$(go list $(PACKAGES) | grep -vE '/cmd/fleetwave-lab|/control/(state|rollout)|/lab/explore')
+	CGO_ENABLED=1 $(TEST) -race $$(go list $(PACKAGES) | grep -vE '/cmd/fleetwave-lab|/control/(state|reports|rollout)|/lab/explore')
 
 # Tests against a real Gitea. The first run builds one from its Go module, which takes some minutes.
 GITEA_VERSION = v1.27.3

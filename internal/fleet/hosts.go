@@ -180,3 +180,6 @@ func FirstNames(names []string) string {
 	}
 	return text
 }
+
+// Count returns the size of a set of hosts.
+func Count(set *roaring.Bitmap) int { return int(set.GetCardinality()) }

@@ -37,7 +37,7 @@ func (p *progress) inheritedBaseline() *api.Baseline {
 	}
 	// A command fetches its own figure, and the time before a withdrawn release may be too long ago for that.
 	hasCommand := slices.ContainsFunc(p.Policy.Comparisons, func(c *api.Comparison) bool { return len(c.Command) > 0 })
-	longest := lookBack(p.Policy)
+	longest := LookBack(p.Policy)
 	for _, r := range slices.Backward(p.svc.Rollouts) {
 		if r.StageIndex != p.StageIndex || r.Ending == nil {
 			continue
@@ -47,7 +47,7 @@ func (p *progress) inheritedBaseline() *api.Baseline {
 			break
 		}
 		_, gaveWay := p.svc.GaveWayAt(r) // A bare majority's ending does not say how far the build came.
-		if p.now()-leftHostsAt(p.svc, r) < longest && (gaveWay || mayHaveLeftMark(r)) {
+		if p.Now()-leftHostsAt(p.svc, r) < longest && (gaveWay || mayHaveLeftMark(r)) {
 			return last
 		}
 	}
@@ -75,31 +75,31 @@ func lastSwitch(svc *state.Service, stage uint32) (at time.Duration, back bool) 
 // aloneSince returns since when the stable release has had the rollout's stage to itself.
 func (p *progress) aloneSince() time.Duration {
 	at, _ := lastSwitch(p.svc, p.StageIndex)
-	return max(at, p.term.service(p.Service).rollbacks.returningAt)
+	return max(at, p.Term.Tracker(p.Service).Rollbacks.returningAt)
 }
 
 // waitForMarksToClear holds a stage back while a comparison still sees a release that was rolled back. The next would otherwise be
 // blamed for it. The wait is empty if none does.
-func (t *term) waitForMarksToClear(svc *state.Service, stage uint32, policy *api.Policy) wait {
+func (t *Term) waitForMarksToClear(svc *state.Service, stage uint32, policy *api.Policy) Wait {
 	if len(policy.Comparisons) == 0 {
-		return wait{}
+		return Wait{}
 	}
 	at, back := lastSwitch(svc, stage)
 	if !back || svc.StableIn(int(stage)) == nil {
-		return wait{}
+		return Wait{}
 	}
-	at = max(at, t.service(svc.Name()).rollbacks.returningAt)
-	if t.now() >= at+fleet.MostLookBack(policy) {
-		return wait{}
+	at = max(at, t.Tracker(svc.Name()).Rollbacks.returningAt)
+	if t.Now() >= at+fleet.MostLookBack(policy) {
+		return Wait{}
 	}
 	for _, c := range policy.Comparisons {
 		if q := fleet.ReadQuery(c); !q.OnlyByBuild && q.LooksBack > 0 {
-			if ends := at + min(q.LooksBack, fleet.MostLookBack(policy)); t.now() < ends {
-				return waitf("the comparison %s to stop seeing the build that was rolled back", c.Name).until(ends)
+			if ends := at + min(q.LooksBack, fleet.MostLookBack(policy)); t.Now() < ends {
+				return Waitf("the comparison %s to stop seeing the build that was rolled back", c.Name).Until(ends)
 			}
 		}
 	}
-	return wait{}
+	return Wait{}
 }
 
 // hidesItsLookBack is true only of a comparison that was stored before it had to state that.
@@ -117,7 +117,7 @@ func (p *progress) comparesWithThePast(i int) bool {
 // new release.
 func (p *progress) cohortAtBaseline(figure *api.Figure) Cohort {
 	old, at := p.cohort(p.Previous, p.healthy), cmp.Or(baselineOf(p.svc, p.Rollout).GetTaken(), p.Accepted)
-	old.Figure, old.AsOfUnixMs = figure, min(at.WallUnixMs, p.stamp.WallUnixMs-(p.stamp.FleetMs-at.FleetMs))
+	old.Figure, old.AsOfUnixMs = figure, min(at.WallUnixMs, p.Stamp.WallUnixMs-(p.Stamp.FleetMs-at.FleetMs))
 	return old
 }
 
@@ -149,9 +149,9 @@ func mayHaveLeftMark(r *api.Rollout) bool {
 	return len(r.Waves) > 0 && (track.InLastWave(r) || r.Ending.WorseWithoutControl || slices.Contains(byJudgement, r.Ending.Cause))
 }
 
-// lookBack is how long a build may show in the comparisons after it has left the hosts. $window is about a bake.
-func lookBack(policy *api.Policy) time.Duration {
-	longest := max(longStallPause, fleet.Millis(policy.BakeMs))
+// LookBack is how long a build may show in the comparisons after it has left the hosts. $window is about a bake.
+func LookBack(policy *api.Policy) time.Duration {
+	longest := max(LongStallPause, fleet.Millis(policy.BakeMs))
 	for _, c := range policy.Comparisons {
 		q := fleet.ReadQuery(c)
 		if longest = max(longest, q.LooksBack); hidesItsLookBack(q) {
@@ -161,8 +161,8 @@ func lookBack(policy *api.Policy) time.Duration {
 	return longest
 }
 
-// lackedBaseline returns a stage's last rollout if its baseline may be why that has neither succeeded nor had a verdict, or else nil.
-func lackedBaseline(svc *state.Service, stage int) *api.Rollout {
+// LackedBaseline returns a stage's last rollout if its baseline may be why that has neither succeeded nor had a verdict, or else nil.
+func LackedBaseline(svc *state.Service, stage int) *api.Rollout {
 	for _, r := range slices.Backward(svc.Rollouts) {
 		if int(r.StageIndex) != stage {
 			continue
@@ -181,12 +181,12 @@ func timedOutInLastBake(r *api.Rollout) bool {
 	return fleet.TimedOut(r.Ending.GetCause()) && track.InLastWave(r) && baking
 }
 
-// pauseForBaseline holds every commit and every retry back after such a rollout. On a busy branch there would otherwise never be
+// PauseForBaseline holds every commit and every retry back after such a rollout. On a busy branch there would otherwise never be
 // a fresh baseline: no bad build would be barred, and no sound one would pass in a lasting outage.
-func (t *term) pauseForBaseline(svc *state.Service, stage int) wait {
-	if r := lackedBaseline(svc, stage); r != nil {
-		if ends := leftHostsAt(svc, r) + lookBack(svc.Spec.Policy); t.now() < ends {
-			return waitf("the stable build to run alone, so that the next can be compared with it (%s)", r.Ending.Reason).until(ends)
+func (t *Term) PauseForBaseline(svc *state.Service, stage int) Wait {
+	if r := LackedBaseline(svc, stage); r != nil {
+		if ends := leftHostsAt(svc, r) + LookBack(svc.Spec.Policy); t.Now() < ends {
+			return Waitf("the stable build to run alone, so that the next can be compared with it (%s)", r.Ending.Reason).Until(ends)
 		}
 	}
 	return t.waitForMarksToClear(svc, uint32(stage), svc.Spec.Policy)

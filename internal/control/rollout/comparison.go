@@ -130,10 +130,10 @@ func (b *bake) dueAnalyses(wave int, bakeBegan time.Duration, countsFrom func(i 
 		if from := countsFrom(i); lastAsked < from {
 			next = min(next, from)
 		}
-		if c.running == nil && b.now() >= next {
+		if c.running == nil && b.Now() >= next {
 			c.running = &Analysis{
-				Comparison: spec, Service: b.service, Rollout: b.release.Rollout, Wave: wave, Window: b.now() - bakeBegan,
-				SinceSwitch: max(b.now()-bakeBegan, time.Second), New: b.cohort(b.release, b.healthy), owner: c, asked: b.now(),
+				Comparison: spec, Service: b.service, Rollout: b.release.Rollout, Wave: wave, Window: b.Now() - bakeBegan,
+				SinceSwitch: max(b.Now()-bakeBegan, time.Second), New: b.cohort(b.release, b.healthy), owner: c, asked: b.Now(),
 			}
 			complete(i, c.running)
 			due = append(due, c.running)
@@ -146,7 +146,7 @@ func (b *bake) cohort(release *api.Release, hosts *roaring.Bitmap) Cohort {
 	c, numbers := Cohort{Build: release.GetBuild()}, hosts.ToArray()
 	n := min(len(numbers), maxSampleHosts)
 	for i := range n {
-		c.Hosts = append(c.Hosts, b.state.Host(numbers[i*len(numbers)/n]).Name)
+		c.Hosts = append(c.Hosts, b.State.Host(numbers[i*len(numbers)/n]).Name)
 	}
 	return c
 }
@@ -225,16 +225,16 @@ func (p *progress) completeAnalysis(i int, a *Analysis) {
 }
 
 // waitForComparisons returns what keeps the open wave from passing them, once its bake is over. It is empty if nothing does.
-func (p *progress) waitForComparisons(name string) wait {
+func (p *progress) waitForComparisons(name string) Wait {
 	for i, spec := range p.Policy.Comparisons {
-		if from := p.waveCountsFrom(i); p.now() < from {
-			return waitf("the comparison %s to see only the time since the hosts of %s switched", spec.Name, name).until(from)
+		if from := p.waveCountsFrom(i); p.Now() < from {
+			return Waitf("the comparison %s to see only the time since the hosts of %s switched", spec.Name, name).Until(from)
 		}
 	}
 	if pending := p.pendingComparison(p.waveCountsFrom, (*api.Comparison).GetPassIfMissing); pending != "" {
-		return waitf("the comparison %s after %s%s", pending, name, p.adviceOnChangedComparisons())
+		return Waitf("the comparison %s after %s%s", pending, name, p.adviceOnChangedComparisons())
 	}
-	return wait{}
+	return Wait{}
 }
 
 // findings describes the latest finding of each comparison, for the record.
@@ -284,4 +284,10 @@ func (p *progress) noteBadFindings(svc *state.Service) *api.Command {
 		return nil
 	}
 	return &api.Command{Kind: &api.Command_NoteBadFindings{NoteBadFindings: &api.BadFindings{Rollout: p.Id, Comparisons: names}}}
+}
+
+// Compared takes the answer to an Analysis.
+func (t *Term) Compared(analysis *Analysis, f Finding) {
+	analysis.owner.record(analysis, f)
+	t.WakeAt(analysis.Service, 0)
 }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/track"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // Machines that were copied from one host take turns on its connection, so its proof speaks for only one of them. Such a host is missing
@@ -18,19 +18,19 @@ import (
 const copiesAway = time.Minute
 
 func (p *progress) noteCopies() {
-	for host := range roaring.Values(p.reports.hostsWithAny(aboutHosts, api.Fact_KIND_CLONED)) {
-		p.copiedAt[host] = p.now()
+	for host := range roaring.Values(p.Reports.Cloned()) {
+		p.copiedAt[host] = p.Now()
 	}
-	maps.DeleteFunc(p.copiedAt, func(_ uint32, at time.Duration) bool { return p.now() > at+copiesAway })
+	maps.DeleteFunc(p.copiedAt, func(_ uint32, at time.Duration) bool { return p.Now() > at+copiesAway })
 	p.copied = roaring.And(p.counted, roaring.BitmapOf(slices.Collect(maps.Keys(p.copiedAt))...))
 }
 
 // copiesPreventSuccess reports whether too few other hosts are left.
 func (p *progress) copiesPreventSuccess() bool {
-	return !p.copied.IsEmpty() && count(p.counted)-count(p.copied) < track.Needed(p.Rollout)
+	return !p.copied.IsEmpty() && fleet.Count(p.counted)-fleet.Count(p.copied) < track.Needed(p.Rollout)
 }
 
-func (p *progress) waitForCopies() decision {
-	return decision{wait: waitf("`hosts exclude` of %s: several machines run under that identity, and only one of them can be watched",
-		p.listHosts(p.copied))}
+func (p *progress) waitForCopies() Decision {
+	return Decision{Wait: Waitf("`hosts exclude` of %s: several machines run under that identity, and only one of them can be watched",
+		p.ListHosts(p.copied))}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/track"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // A host's report stays fresh for some seconds, so reports cannot show that it lasted to the end of a bake. An early wave's hosts
@@ -17,20 +18,20 @@ type earlyBake struct {
 }
 
 // proveEarlyBake reports whether enough hosts have proved that they were healthy throughout the bake that has ended. If not, it asks them.
-func (p *progress) proveEarlyBake(ended time.Duration, need int) (d decision, proven bool) {
+func (p *progress) proveEarlyBake(ended time.Duration, need int) (d Decision, proven bool) {
 	if p.Policy.BakeMs == 0 || track.InLastWave(p.Rollout) || track.OpenWave(p.Rollout).PromotedBy != "" {
-		return decision{}, true
+		return Decision{}, true
 	}
 	if p.earlyBake.ended != ended {
 		p.earlyBake = earlyBake{p.newProofs(&api.Challenge{Service: p.Service, Release: p.Release.Id, HealthyForMs: p.Policy.BakeMs}), ended}
 	}
-	got := count(p.earlyBake.provenAmong(p.healthy))
+	got := fleet.Count(p.earlyBake.provenAmong(p.healthy))
 	if got >= need {
-		return decision{}, true
+		return Decision{}, true
 	}
 	p.earlyBake.want(p.healthy)
-	return decision{
-		challenges: p.earlyBake.due(p.now()),
-		wait:       waitf("hosts to prove that they were healthy throughout the bake of wave %d: %d of %d required proofs are in", len(p.Waves), got, need),
+	return Decision{
+		Challenges: p.earlyBake.due(p.Now()),
+		Wait:       Waitf("hosts to prove that they were healthy throughout the bake of wave %d: %d of %d required proofs are in", len(p.Waves), got, need),
 	}, false
 }

@@ -43,19 +43,19 @@ func (p *progress) figure(i int) *api.Figure {
 }
 
 // settleBaseline returns the baseline to record with the next wave, if one is to be. Otherwise it may say what that wave must wait for.
-func (p *progress) settleBaseline() (*api.Baseline, decision) {
+func (p *progress) settleBaseline() (*api.Baseline, Decision) {
 	if len(p.comparisons) == 0 || p.Previous == nil || baselineOf(p.svc, p.Rollout) != nil {
-		return nil, decision{}
+		return nil, Decision{}
 	}
-	if held := p.waitForMarksToClear(p.svc, p.StageIndex, p.Policy); held.what != "" {
-		return nil, decision{wait: held}
+	if held := p.waitForMarksToClear(p.svc, p.StageIndex, p.Policy); held.What != "" {
+		return nil, Decision{Wait: held}
 	}
-	baseline := &api.Baseline{Stage: p.StageIndex, Rollout: p.Id, Release: p.Previous.Id, Taken: p.stamp}
+	baseline := &api.Baseline{Stage: p.StageIndex, Rollout: p.Id, Release: p.Previous.Id, Taken: p.Stamp}
 	if inherited := p.inheritedBaseline(); inherited != nil {
 		baseline.Taken, baseline.Figures = inherited.Taken, inherited.Figures
-		return baseline, decision{}
+		return baseline, Decision{}
 	}
-	aloneSince, d := p.aloneSince(), decision{}
+	aloneSince, d := p.aloneSince(), Decision{}
 	for i, spec := range p.Policy.Comparisons {
 		if spec.MaxRatio == nil && len(spec.Command) == 0 {
 			continue
@@ -64,11 +64,11 @@ func (p *progress) settleBaseline() (*api.Baseline, decision) {
 		if q := p.comparisons[i].query; !q.UsesWindow && !q.Shortens {
 			window = 0
 		}
-		if from := aloneSince + p.lookBackAlone(i) + window; p.now() < from {
-			d.wait = waitf("the stable build to run alone, so that the comparison %s has its figure", spec.Name).until(from)
+		if from := aloneSince + p.lookBackAlone(i) + window; p.Now() < from {
+			d.Wait = Waitf("the stable build to run alone, so that the comparison %s has its figure", spec.Name).Until(from)
 		} else if spec.MaxRatio == nil { // A command is told the moment, and fetches its own figure.
 			continue
-		} else if figure := p.takeFigure(i, p.now()-aloneSince, &d); figure != nil {
+		} else if figure := p.takeFigure(i, p.Now()-aloneSince, &d); figure != nil {
 			baseline.Figures = append(baseline.Figures, figure)
 		}
 	}
@@ -81,13 +81,13 @@ func (p *progress) lookBackAlone(i int) time.Duration {
 }
 
 // takeFigure returns the stable release's figure once there is one. Until then it adds the wait for that, and any question, to d.
-func (p *progress) takeFigure(i int, alone time.Duration, d *decision) *api.Figure {
+func (p *progress) takeFigure(i int, alone time.Duration, d *Decision) *api.Figure {
 	spec, c := p.policy.Comparisons[i], &p.figures[i]
 	widest := max(alone-p.lookBackAlone(i), time.Second)
 	window := min(max(fleet.Millis(p.Policy.BakeMs), time.Second), widest)
 	hosts := roaring.And(p.oldHosts(), p.reported(api.Fact_KIND_HEALTHY, p.Previous.Id))
-	mostlyDown := 2*count(hosts) < count(p.oldHosts())
-	due := p.hadTimeForReports()
+	mostlyDown := 2*fleet.Count(hosts) < fleet.Count(p.oldHosts())
+	due := p.HadTimeForReports()
 
 	if last := c.answered; last != nil {
 		figure := &api.Figure{Query: figureKey(p.Policy.Comparisons[i])}
@@ -105,11 +105,11 @@ func (p *progress) takeFigure(i int, alone time.Duration, d *decision) *api.Figu
 			figure.ReleaseWasDown = mostlyDown
 			return figure
 		default:
-			window, due = last.Window, p.now() >= last.asked+fleet.Millis(spec.IntervalMs)
+			window, due = last.Window, p.Now() >= last.asked+fleet.Millis(spec.IntervalMs)
 		}
 	}
 
-	d.wait = waitf("the stable build's figure for the comparison %s (%s)%s", spec.Name, c.saw(), p.adviceOnChangedComparisons())
+	d.Wait = Waitf("the stable build's figure for the comparison %s (%s)%s", spec.Name, c.saw(), p.adviceOnChangedComparisons())
 	if c.running == nil && due && !p.oldHosts().IsEmpty() {
 		if hosts.IsEmpty() {
 			hosts = p.oldHosts()
@@ -118,9 +118,9 @@ func (p *progress) takeFigure(i int, alone time.Duration, d *decision) *api.Figu
 		plain.Max, plain.MaxRatio = nil, nil
 		c.running = &Analysis{
 			Comparison: plain, Service: p.Service, Rollout: p.Id, Wave: len(p.Waves) + 1, Window: window, SinceSwitch: max(alone, time.Second),
-			New: stable, Old: stable, ForFigure: true, owner: c, asked: p.now(),
+			New: stable, Old: stable, ForFigure: true, owner: c, asked: p.Now(),
 		}
-		d.analyses = append(d.analyses, c.running)
+		d.Analyses = append(d.Analyses, c.running)
 	}
 	return nil
 }

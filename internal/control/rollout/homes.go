@@ -7,17 +7,17 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/state"
 )
 
-// keepHome returns the command that makes a service's home data everywhere, if one of its hosts has it so. That may come at any time, since
+// KeepHome returns the command that makes a service's home data everywhere, if one of its hosts has it so. That may come at any time, since
 // a host can be offline while the others are upgraded.
-func (s *service) keepHome(svc *state.Service) *api.Command {
+func (t *Tracker) KeepHome(svc *state.Service) *api.Command {
 	if svc.DataHomeThrough != 0 || svc.Deleted {
 		return nil
 	}
-	hosts := s.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_HOME, "")
+	hosts := t.Reports.Hosts(svc.Name(), api.Fact_KIND_KEEPS_HOME, "")
 	if hosts.IsEmpty() {
 		return nil
 	}
-	if names := s.someNames(roaring.And(hosts, svc.Members())); len(names) > 0 {
+	if names := t.SomeNames(roaring.And(hosts, svc.Members())); len(names) > 0 {
 		return &api.Command{Kind: &api.Command_KeepHome{KeepHome: names[0]}}
 	}
 	return nil

@@ -47,22 +47,22 @@ func (l *leftBehind) hear(release string, hosts *roaring.Bitmap) {
 	l.heardFor[release].Or(added)
 }
 
-// nameOldRelease returns the command that lets a host which can fetch nothing start the old release that it holds, or nil.
-func (s *service) nameOldRelease(svc *state.Service) *api.Command {
-	l := &s.leftBehind
-	if s.now() < l.lookAt {
+// NameOldRelease returns the command that lets a host which can fetch nothing start the old release that it holds, or nil.
+func (t *Tracker) NameOldRelease(svc *state.Service) *api.Command {
+	l := &t.leftBehind
+	if t.Now() < l.lookAt {
 		return nil
 	}
-	if s.now() >= l.periodEnds {
-		*l = leftBehind{periodEnds: s.now() + leftBehindPeriod, heardFor: map[string]*roaring.Bitmap{}, once: roaring.New(), twice: roaring.New()}
+	if t.Now() >= l.periodEnds {
+		*l = leftBehind{periodEnds: t.Now() + leftBehindPeriod, heardFor: map[string]*roaring.Bitmap{}, once: roaring.New(), twice: roaring.New()}
 	}
 	for stage := range svc.Stages {
 		heardOn := l.heardAmong(svc.HostsIn(stage))
-		if r := svc.NameableIn(stage, s.reports.subjectsAmong(heardOn, svc.Name(), api.Fact_KIND_LEFT_BEHIND), s.now()); r != nil {
-			l.hear(r.Id, roaring.And(heardOn(r.Id), s.reports.hosts(svc.Name(), api.Fact_KIND_LEFT_BEHIND, r.Id)))
+		if r := svc.NameableIn(stage, t.Reports.SubjectsAmong(heardOn, svc.Name(), api.Fact_KIND_LEFT_BEHIND), t.Now()); r != nil {
+			l.hear(r.Id, roaring.And(heardOn(r.Id), t.Reports.Hosts(svc.Name(), api.Fact_KIND_LEFT_BEHIND, r.Id)))
 			return &api.Command{Kind: &api.Command_NameOldRelease{NameOldRelease: &api.NameOldRelease{Stage: uint32(stage), Release: r.Id}}}
 		}
 	}
-	l.lookAt = s.now() + leftBehindEvery
+	l.lookAt = t.Now() + leftBehindEvery
 	return nil
 }

@@ -85,14 +85,14 @@ func (p *progress) dueLimitChecks() (due []*Analysis) {
 		owner, window := &c.alone, fleet.Millis(p.Policy.BakeMs)
 		if p.awaitsCheckBeside(c) {
 			owner, window = &c.beside, p.comparisons[c.index].answered.Window
-		} else if !p.awaitsCheckAlone(c) || !p.hadTimeForReports() {
+		} else if !p.awaitsCheckAlone(c) || !p.HadTimeForReports() {
 			continue
 		}
 		if owner.running == nil {
 			old := p.cohort(p.Previous, p.oldHosts())
 			owner.running = &Analysis{
 				Comparison: c.limit, Service: p.Service, Rollout: p.Id, Wave: max(1, len(p.Waves)), Window: window,
-				New: old, Old: old, owner: owner, asked: p.now(),
+				New: old, Old: old, owner: owner, asked: p.Now(),
 			}
 			due = append(due, owner.running)
 		}

@@ -56,7 +56,7 @@ func (p *progress) isSparedAsFirst() bool {
 }
 
 func (p *progress) soonAfter(stalled *api.Rollout) bool {
-	return fleet.Millis(p.Accepted.FleetMs-stalled.Ending.Ended.FleetMs) < longStallPause
+	return fleet.Millis(p.Accepted.FleetMs-stalled.Ending.Ended.FleetMs) < LongStallPause
 }
 
 // unexplainedStalls returns the earlier rollouts that have gone badly without a control, newest first. It leaves out those of
@@ -72,7 +72,7 @@ func (p *progress) timeAlone() time.Duration {
 
 // shouldWatchStableAlone reports whether the first wave is to open without hosts.
 func (p *progress) shouldWatchStableAlone() bool {
-	return p.traffic.decides() && p.Previous != nil && p.now()+p.timeAlone() < p.nextWaveDue() && len(p.unexplainedStalls()) > 1
+	return p.traffic.decides() && p.Previous != nil && p.Now()+p.timeAlone() < p.nextWaveDue() && len(p.unexplainedStalls()) > 1
 }
 
 func (p *progress) watchesStableAlone() bool {
@@ -80,17 +80,17 @@ func (p *progress) watchesStableAlone() bool {
 }
 
 // fillFirstWave gives the first wave its hosts, once the stable release has been watched for long enough.
-func (p *progress) fillFirstWave() decision {
+func (p *progress) fillFirstWave() Decision {
 	opened := fleet.Millis(p.Waves[0].Opened.FleetMs)
 	until := opened + p.timeAlone()
 	if !p.control.wasWellAlone && !p.control.wasWorse { // Requests are rare, so they get up to half of the time that can be spared.
-		until = max(until, opened+min(longStallPause, (p.nextWaveDue()-opened)/2))
+		until = max(until, opened+min(LongStallPause, (p.nextWaveDue()-opened)/2))
 	}
-	if p.now() < until {
-		return decision{wait: waitf("the traffic of the stable build to show whether there is an outage").until(until)}
+	if p.Now() < until {
+		return Decision{Wait: Waitf("the traffic of the stable build to show whether there is an outage").Until(until)}
 	}
 	if hosts := p.chooseWaveHosts(track.WaveSize(p.Rollout, 0)); !hosts.IsEmpty() {
-		return decision{command: p.openWaveCommand(0, hosts)}
+		return Decision{Command: p.openWaveCommand(0, hosts)}
 	}
-	return decision{wait: waitf("the build to reach the hosts of wave 1")}
+	return Decision{Wait: Waitf("the build to reach the hosts of wave 1")}
 }

@@ -12,10 +12,10 @@ import (
 
 const checkRecallsEvery = time.Second
 
-// A rollbackTracker follows one service's hosts back from its rollbacks, and finds those that miss the rollback deadline.
+// A Rollbacks follows one service's hosts back from its rollbacks, and finds those that miss the rollback deadline.
 // The replicated state lists the rollbacks, as recalls, each with the hosts that have yet to come back.
-type rollbackTracker struct {
-	*term
+type Rollbacks struct {
+	*Term
 	nextCheck time.Duration
 	// byRecall has an entry for each of the service's recalls.
 	byRecall map[string]*unreturnedHosts
@@ -37,13 +37,14 @@ type unreturnedHosts struct {
 	unrecorded bool
 }
 
-func (t *rollbackTracker) update(svc *state.Service) {
-	if len(svc.Recalls)+len(t.byRecall) == 0 || t.now() < t.nextCheck || !t.reports.knowsAbsence() {
+// Update looks, at most once a second, at which hosts have come back and which are overdue.
+func (t *Rollbacks) Update(svc *state.Service) {
+	if len(svc.Recalls)+len(t.byRecall) == 0 || t.Now() < t.nextCheck || !t.Reports.KnowsAbsence() {
 		return
 	}
-	t.nextCheck = t.now() + checkRecallsEvery
+	t.nextCheck = t.Now() + checkRecallsEvery
 
-	offGoal, overdue := t.hostsOffGoal(svc), roaring.New()
+	offGoal, overdue := t.HostsOffGoal(svc), roaring.New()
 	previous := t.byRecall
 	t.byRecall = map[string]*unreturnedHosts{}
 	for _, recall := range svc.Recalls {
@@ -62,19 +63,19 @@ func (t *rollbackTracker) update(svc *state.Service) {
 	}
 }
 
-func (t *rollbackTracker) updateRecall(svc *state.Service, recall *api.Recall, hosts *unreturnedHosts, offGoal *roaring.Bitmap) {
+func (t *Rollbacks) updateRecall(svc *state.Service, recall *api.Recall, hosts *unreturnedHosts, offGoal *roaring.Bitmap) {
 	hosts.overdue = roaring.New()
 	if hosts.all.IsEmpty() {
 		return
 	}
-	stillServing := roaring.And(svc.Members(), t.reports.hosts(svc.Name(), api.Fact_KIND_SERVES, recall.Release))
+	stillServing := roaring.And(svc.Members(), t.Reports.Hosts(svc.Name(), api.Fact_KIND_SERVES, recall.Release))
 	stillServing.AndNot(t.mayServeAgain(svc, recall))
-	before := count(hosts.all)
+	before := fleet.Count(hosts.all)
 	hosts.all.And(roaring.Or(offGoal, stillServing))
-	hosts.unrecorded = hosts.unrecorded || count(hosts.all) < before
-	if t.now() < fleet.Millis(recall.DueFleetMs) {
+	hosts.unrecorded = hosts.unrecorded || fleet.Count(hosts.all) < before
+	if t.Now() < fleet.Millis(recall.DueFleetMs) {
 		if hosts.all.Intersects(stillServing) {
-			t.returningAt = t.now()
+			t.returningAt = t.Now()
 		}
 		return
 	}
@@ -86,8 +87,8 @@ func (t *rollbackTracker) updateRecall(svc *state.Service, recall *api.Recall, h
 	}
 }
 
-// recordReturns returns the command that takes the hosts that are back out of a recall, or nil if none lists any.
-func (t *rollbackTracker) recordReturns(svc *state.Service) *api.Command {
+// RecordReturns returns the command that takes the hosts that are back out of a recall, or nil if none lists any.
+func (t *Rollbacks) RecordReturns(svc *state.Service) *api.Command {
 	for _, recall := range svc.Recalls {
 		hosts := t.byRecall[keyOf(recall)]
 		if hosts == nil || !hosts.unrecorded {
@@ -101,10 +102,10 @@ func (t *rollbackTracker) recordReturns(svc *state.Service) *api.Command {
 	return nil
 }
 
-// awaitsHosts reports whether some host has yet to come back from a rollback.
-func (t *rollbackTracker) awaitsHosts() bool {
+// AwaitsHosts reports whether some host has yet to come back from a rollback.
+func (t *Rollbacks) AwaitsHosts() bool {
 	for _, hosts := range t.byRecall {
-		if hosts.all.Intersects(t.reports.Present()) {
+		if hosts.all.Intersects(t.Reports.Present()) {
 			return true
 		}
 	}
@@ -113,30 +114,30 @@ func (t *rollbackTracker) awaitsHosts() bool {
 
 // holdsWaves returns the wait for reporting hosts that are not back at a rollback's last call, or none. They need permits for the stable
 // release, and there are none of those for some seconds before a wave opens.
-func (t *rollbackTracker) holdsWaves(svc *state.Service) wait {
+func (t *Rollbacks) holdsWaves(svc *state.Service) Wait {
 	for _, recall := range svc.Recalls {
 		hosts, due := t.byRecall[keyOf(recall)], fleet.Millis(recall.DueFleetMs)
-		if hosts != nil && t.now() >= fleet.Millis(recall.LastCallFleetMs) && t.now() < due && hosts.all.Intersects(t.reports.Present()) {
-			return waitf("hosts to come back from rollout %s, before its rollback deadline", recall.Rollout).until(due)
+		if hosts != nil && t.Now() >= fleet.Millis(recall.LastCallFleetMs) && t.Now() < due && hosts.all.Intersects(t.Reports.Present()) {
+			return Waitf("hosts to come back from rollout %s, before its rollback deadline", recall.Rollout).Until(due)
 		}
 	}
-	return wait{}
+	return Wait{}
 }
 
-// overdueHosts counts and names the hosts that have missed a rollback deadline, or returns nil if none has.
-func (t *rollbackTracker) overdueHosts() *api.OverdueHosts {
+// OverdueHosts counts and names the hosts that have missed a rollback deadline, or returns nil if none has.
+func (t *Rollbacks) OverdueHosts() *api.OverdueHosts {
 	if t.overdue == nil {
 		return nil
 	}
-	present, silent := roaring.And(t.overdue, t.reports.Present()), roaring.AndNot(t.overdue, t.reports.Present())
+	present, silent := roaring.And(t.overdue, t.Reports.Present()), roaring.AndNot(t.overdue, t.Reports.Present())
 	return &api.OverdueHosts{
-		Present: uint32(count(present)), PresentNames: t.someNames(present),
-		Silent: uint32(count(silent)), SilentNames: t.someNames(silent),
+		Present: uint32(fleet.Count(present)), PresentNames: t.SomeNames(present),
+		Silent: uint32(fleet.Count(silent)), SilentNames: t.SomeNames(silent),
 	}
 }
 
 // mayServeAgain returns the hosts of the stages whose goal is a recalled release again, because it only ran out of time or its bar was lifted.
-func (t *term) mayServeAgain(svc *state.Service, recall *api.Recall) *roaring.Bitmap {
+func (t *Term) mayServeAgain(svc *state.Service, recall *api.Recall) *roaring.Bitmap {
 	hosts, running := roaring.New(), svc.Running()
 	for stage := range svc.Stages {
 		rollingOut := running.GetRelease().GetId() == recall.Release && int(running.GetStageIndex()) == stage
@@ -148,9 +149,9 @@ func (t *term) mayServeAgain(svc *state.Service, recall *api.Recall) *roaring.Bi
 }
 
 // owingReturn returns the members that must leave a recalled release, and have not been seen to.
-func (t *term) owingReturn(svc *state.Service, recall *api.Recall) *roaring.Bitmap {
+func (t *Term) owingReturn(svc *state.Service, recall *api.Recall) *roaring.Bitmap {
 	var hosts *roaring.Bitmap
-	if followed := t.service(svc.Name()).rollbacks.byRecall[keyOf(recall)]; followed != nil {
+	if followed := t.Tracker(svc.Name()).Rollbacks.byRecall[keyOf(recall)]; followed != nil {
 		hosts = followed.all.Clone()
 	} else {
 		hosts = fleet.Hosts(recall.Hosts)
@@ -161,11 +162,11 @@ func (t *term) owingReturn(svc *state.Service, recall *api.Recall) *roaring.Bitm
 	return hosts
 }
 
-// unreturned returns the silent hosts that were told to run one of the chosen releases, and have not been seen since its rollback.
-func (t *term) unreturned(svc *state.Service, chosen func(*api.Release) bool) *roaring.Bitmap {
+// Unreturned returns the silent hosts that were told to run one of the chosen releases, and have not been seen since its rollback.
+func (t *Term) Unreturned(svc *state.Service, chosen func(*api.Release) bool) *roaring.Bitmap {
 	all := roaring.New()
 	for _, recall := range svc.Recalls {
-		silent := roaring.AndNot(t.owingReturn(svc, recall), t.reports.Present())
+		silent := roaring.AndNot(t.owingReturn(svc, recall), t.Reports.Present())
 		if !silent.IsEmpty() && chosen(svc.Rollout(recall.Rollout).GetRelease()) {
 			all.Or(silent)
 		}
@@ -173,11 +174,11 @@ func (t *term) unreturned(svc *state.Service, chosen func(*api.Release) bool) *r
 	return all
 }
 
-// returning returns the hosts that say that they still serve one of the chosen releases, although it has been rolled back.
-func (t *term) returning(svc *state.Service, chosen func(*api.Release) bool) *roaring.Bitmap {
+// Returning returns the hosts that say that they still serve one of the chosen releases, although it has been rolled back.
+func (t *Term) Returning(svc *state.Service, chosen func(*api.Release) bool) *roaring.Bitmap {
 	all := roaring.New()
 	for _, recall := range svc.Recalls {
-		serving := t.reports.hosts(svc.Name(), api.Fact_KIND_SERVES, recall.Release)
+		serving := t.Reports.Hosts(svc.Name(), api.Fact_KIND_SERVES, recall.Release)
 		if !serving.IsEmpty() && chosen(svc.Rollout(recall.Rollout).GetRelease()) {
 			all.Or(roaring.And(serving, t.owingReturn(svc, recall)))
 		}
@@ -185,8 +186,8 @@ func (t *term) returning(svc *state.Service, chosen func(*api.Release) bool) *ro
 	return all
 }
 
-// overdueFrom returns the oldest rollout whose rollback deadline a host has missed, or is empty.
-func (t *rollbackTracker) overdueFrom(svc *state.Service, host uint32) string {
+// OverdueFrom returns the oldest rollout whose rollback deadline a host has missed, or is empty.
+func (t *Rollbacks) OverdueFrom(svc *state.Service, host uint32) string {
 	for _, recall := range svc.Recalls {
 		if hosts := t.byRecall[keyOf(recall)]; hosts != nil && hosts.overdue.Contains(host) {
 			return recall.Rollout
@@ -194,3 +195,6 @@ func (t *rollbackTracker) overdueFrom(svc *state.Service, host uint32) string {
 	}
 	return ""
 }
+
+// OverdueSet returns the hosts that are overdue from any rollback, or nil. It is another pointer whenever they are others.
+func (t *Rollbacks) OverdueSet() *roaring.Bitmap { return t.overdue }

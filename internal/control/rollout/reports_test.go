@@ -8,7 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/control/leader"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -19,7 +19,7 @@ func BenchmarkSummaryAndStep(b *testing.B) {
 	log := statetest.New(b, hosts, &api.Policy{})
 	log.Publish("build")
 	log.Must(statetest.Start("build"))
-	leader := rollout.NewLeader(log.State, log.Stamp(), rollout.Config{Begin: &api.BeginTerm{}})
+	leader := leader.New(log.State, log.Stamp(), leader.Config{Begin: &api.BeginTerm{}})
 	leader.Inventory("store-a2", &api.Inventory{})
 	step := func() {
 		for _, p := range leader.Step(log.Stamp()).Proposals {
@@ -65,7 +65,7 @@ func TestARelayIsRefusedIfItsFactsWouldTakeFarMoreMemoryThanTheirEncoding(t *tes
 	log := statetest.New(t, 3, nil)
 	many := &api.MemberList{HostNumberLimit: 1_000_000}
 	log.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true, MemberList: many}}})
-	leader := rollout.NewLeader(log.State, log.Stamp(), rollout.Config{Begin: &api.BeginTerm{}})
+	leader := leader.New(log.State, log.Stamp(), leader.Config{Begin: &api.BeginTerm{}})
 	some, all := roaring.New(), roaring.New()
 	for number := uint32(1); number < many.HostNumberLimit; number += 15 {
 		some.Add(number)

@@ -10,7 +10,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/control/leader"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -223,7 +223,7 @@ func TestWithNothingDurableOnlyTheDeadlineIsDecided(t *testing.T) {
 	r.cannotMakeDurable = true
 	r.leader.StoreLost("store-a2")
 	r.runFor(20 * time.Second)
-	if _, _, err := r.leader.Order(r.Stamp(), statetest.Start("v1")); !errors.Is(err, rollout.ErrStuck) || len(v1.Waves) != 1 {
+	if _, _, err := r.leader.Order(r.Stamp(), statetest.Start("v1")); !errors.Is(err, leader.ErrStuck) || len(v1.Waves) != 1 {
 		t.Fatalf("an order got %v, and %d waves are open", err, len(v1.Waves))
 	}
 	wantCause(t, r.ending(v1), api.Cause_CAUSE_UNCONFIRMED)

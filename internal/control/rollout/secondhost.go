@@ -7,6 +7,8 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/reports"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // When a build has failed on one host out of a few, that may be an accident or the first sign of a bad build. The rollout goes
@@ -25,38 +27,38 @@ type firstHost struct {
 	startedAt map[uint32]time.Duration // when each host was first seen to have started the build
 	failedAt  time.Duration            // zero if no host has failed
 	// A host does not blame the build for every failure. But its time as a second host starts again at each.
-	failures    failureCounts // the most ever reported, so that a host that was away is not taken to have failed again
+	failures    reports.FailureCounts // the most ever reported, so that a host that was away is not taken to have failed again
 	lastFailure map[uint32]time.Duration
 }
 
 func (p *progress) timeFirstHost() {
-	if count(p.assigned) >= maxTimedHosts {
+	if fleet.Count(p.assigned) >= maxTimedHosts {
 		return
 	}
 	for host := range roaring.Values(p.started) {
 		if _, known := p.firstHost.startedAt[host]; !known {
-			p.firstHost.startedAt[host] = p.now()
+			p.firstHost.startedAt[host] = p.Now()
 		}
 	}
-	for host := range roaring.Values(p.failures.since(p.firstHost.failures)) {
-		p.firstHost.lastFailure[host] = p.now()
+	for host := range roaring.Values(p.failures.Since(p.firstHost.failures)) {
+		p.firstHost.lastFailure[host] = p.Now()
 	}
 	for i, hosts := range p.failures {
 		p.firstHost.failures[i] = roaring.Or(hosts, cmp.Or(p.firstHost.failures[i], hosts))
 	}
 	if p.firstHost.failedAt == 0 && !p.failed.IsEmpty() {
-		p.firstHost.failedAt = p.now()
+		p.firstHost.failedAt = p.Now()
 	}
 }
 
 // secondHosts returns the hosts that could try the build after it has failed on exactly one. It is empty if no such try is
 // needed. They are in the failed host's region if possible, since a build can be bad in one region only.
 func (p *progress) secondHosts() *roaring.Bitmap {
-	if count(p.failed) != 1 || p.sparesHealthyHosts() || count(p.assigned) >= flakyOneIn && !p.cannotSucceed() {
+	if fleet.Count(p.failed) != 1 || p.sparesHealthyHosts() || fleet.Count(p.assigned) >= FlakyOneIn && !p.cannotSucceed() {
 		return roaring.New()
 	}
 	able := roaring.AndNot(p.holding, roaring.FastOr(p.failed, p.evidence.flaky, p.cannotRun()))
-	for _, region := range p.state.Regions() {
+	for _, region := range p.State.Regions() {
 		if region.Hosts.Intersects(p.failed) && region.Hosts.Intersects(able) {
 			return roaring.And(able, region.Hosts)
 		}
@@ -72,13 +74,13 @@ func (p *progress) sparesHealthyHosts() bool {
 // needsSecondHost reports whether to add one of those hosts to the wave now. It first waits to see whether the wave's other hosts
 // fail, so that a build that is bad everywhere reaches as few hosts as possible.
 func (p *progress) needsSecondHost(second *roaring.Bitmap) bool {
-	if second.IsEmpty() || second.Intersects(p.assigned) || !p.mayChangeWave() || count(p.silent()) > 1 {
+	if second.IsEmpty() || second.Intersects(p.assigned) || !p.mayChangeWave() || fleet.Count(p.silent()) > 1 {
 		return false
 	}
 	others := roaring.AndNot(p.assigned, roaring.Or(p.failed, p.cannotRun()))
 	// A host that has started the build and says no more may have been taken down by it, and gets time to come back.
-	mayComeBack := others.Intersects(p.started) && p.now() < p.firstHost.failedAt+deadlySilence
-	noneCanTry := !others.Intersects(p.holding) && p.hadTimeForReports() && !mayComeBack
+	mayComeBack := others.Intersects(p.started) && p.Now() < p.firstHost.failedAt+deadlySilence
+	noneCanTry := !others.Intersects(p.holding) && p.HadTimeForReports() && !mayComeBack
 	return others.IsEmpty() || noneCanTry || p.outlastedFailure(others)
 }
 
@@ -89,7 +91,7 @@ func (p *progress) outlastedFailure(hosts *roaring.Bitmap) bool {
 	}
 	lasted := p.firstHost.failedAt - p.firstHost.startedAt[p.failed.Minimum()]
 	for host := range roaring.Values(roaring.And(hosts, p.healthy)) {
-		if p.now() >= max(p.firstHost.startedAt[host], p.firstHost.lastFailure[host])+lasted+secondHostMargin {
+		if p.Now() >= max(p.firstHost.startedAt[host], p.firstHost.lastFailure[host])+lasted+secondHostMargin {
 			return true
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/control/leader"
 	"github.com/fleetwave/fleetwave/internal/control/track"
 )
 
@@ -95,7 +95,7 @@ func TestTimeThatHasSurelyPassedCountsAlthoughItsChargeIsNotDurable(t *testing.T
 	r.runFor(4 * time.Second)
 	due := track.GiveUpAt(v1) - least
 	r.cannotMakeDurable = true
-	r.leader = rollout.NewLeader(r.State, r.Stamp(), rollout.Config{
+	r.leader = leader.New(r.State, r.Stamp(), leader.Config{
 		Begin: &api.BeginTerm{LostEntries: true, BehindMs: new(most.Milliseconds())}, SurelyBehind: least, Secret: secret, Entropy: rand.Reader,
 	})
 	r.runUntil("the ending shown", func() bool { return r.leader.Inevitable(v1) })

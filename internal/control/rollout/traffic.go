@@ -1,13 +1,10 @@
 package rollout
 
 import (
-	"errors"
 	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/members"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -25,32 +22,6 @@ const (
 	judgeEvery = fleet.HeartbeatEvery
 )
 
-// takeTraffic replaces a relay's sums of the traffic.
-func (r *reports) takeTraffic(report *relayReport, all *api.TrafficSums) error {
-	if len(all.Sums) > traffic.MaxSums {
-		return errors.New("it has too many sums of traffic")
-	}
-	regions := r.known.Regions()
-	report.traffic = map[string][]*api.TrafficSum{}
-	for _, sum := range all.Sums {
-		// A region's name goes into the evidence, so it must be one of the fleet's.
-		if slices.ContainsFunc(regions, func(region *members.Region) bool { return region.Name == sum.Region }) {
-			report.traffic[sum.Rollout] = append(report.traffic[sum.Rollout], sum)
-		}
-	}
-	return nil
-}
-
-// traffic returns each relay's sums for a rollout or canary run.
-func (r *reports) traffic(rollout string) (byRelay [][]*api.TrafficSum) {
-	for _, report := range r.relays {
-		if sums := report.traffic[rollout]; sums != nil {
-			byRelay = append(byRelay, sums)
-		}
-	}
-	return byRelay
-}
-
 // A trafficJudge follows the verdict on the traffic of one rollout or canary run. Relays keep the hosts' scores, so a new
 // leader soon has the same verdict.
 type trafficJudge struct {
@@ -59,15 +30,15 @@ type trafficJudge struct {
 	judgedAt time.Duration
 }
 
-func (j *trafficJudge) observe(t *term, policy *api.TrafficPolicy, rollout string) {
+func (j *trafficJudge) observe(t *Term, policy *api.TrafficPolicy, rollout string) {
 	j.policy = policy
-	if policy == nil || j.judgedAt != 0 && t.now() < j.judgedAt+judgeEvery {
+	if policy == nil || j.judgedAt != 0 && t.Now() < j.judgedAt+judgeEvery {
 		return
 	}
-	j.judgedAt = t.now()
+	j.judgedAt = t.Now()
 	// No relay can have more hosts than the fleet, so this is longer than any host's gap between reports.
-	confirm := fleet.ReportGap(uint32(count(t.reports.Present()))) + time.Second
-	j.watch.Update(t.now(), confirm, traffic.Judge(t.reports.traffic(rollout)))
+	confirm := fleet.ReportGap(uint32(fleet.Count(t.Reports.Present()))) + time.Second
+	j.watch.Update(t.Now(), confirm, traffic.Judge(t.Reports.Traffic(rollout)))
 }
 
 func (j *trafficJudge) decides() bool { return j.policy != nil && !j.policy.ObserveOnly }
@@ -81,14 +52,14 @@ func (j *trafficJudge) whyBad() string {
 }
 
 // waits reports whether a bake that has ended should go on for a verdict, and until when at the latest.
-func (j *trafficJudge) waits(t *term, bakeEnded time.Duration, policy *api.Policy) (until time.Duration, waits bool) {
+func (j *trafficJudge) waits(t *Term, bakeEnded time.Duration, policy *api.Policy) (until time.Duration, waits bool) {
 	until = bakeEnded + max(fleet.Millis(policy.BakeMs), minTrafficWait)
 	if j.watch.Confirming() {
 		until += maxConfirmWait
 	}
 	// If no host has a past to be compared with, waiting decides nothing. A new leader cannot know that at once.
-	hopeful := j.watch.Hosts > 0 || !t.hadTimeForReports()
-	return until, j.decides() && j.watch.Result != traffic.Good && hopeful && t.now() < until
+	hopeful := j.watch.Hosts > 0 || !t.HadTimeForReports()
+	return until, j.decides() && j.watch.Result != traffic.Good && hopeful && t.Now() < until
 }
 
 // describe returns the verdict and its evidence, or is empty if the traffic is not compared.
@@ -99,29 +70,35 @@ func (j *trafficJudge) describe() string {
 	return j.watch.String()
 }
 
-// A trafficMark changes when the verdict does, or its requests have doubled. A status is not sent again for less.
-type trafficMark struct {
+// A TrafficMark changes when the verdict does, or its requests have doubled. A status is not sent again for less.
+type TrafficMark struct {
 	result       traffic.Result
 	requestsLog2 int
 }
 
-func (j *trafficJudge) mark() trafficMark {
-	return trafficMark{j.watch.Result, bits.Len64(uint64(j.watch.Requests))}
+func (j *trafficJudge) mark() TrafficMark {
+	return TrafficMark{j.watch.Result, bits.Len64(uint64(j.watch.Requests))}
 }
 
-// traffic returns the judge of the running rollout, or else one that has nothing to say.
-func (s *service) traffic(svc *state.Service) *trafficJudge {
-	if s.progress == nil || s.progress.Id != svc.Running().GetId() {
-		return &trafficJudge{}
+// runningTraffic returns the judge of the running rollout's requests, or one that has seen none.
+func (t *Tracker) runningTraffic(svc *state.Service) *trafficJudge {
+	if p := t.progressOf(svc.Running()); p != nil {
+		return &p.traffic
 	}
-	return &s.progress.traffic
+	return &trafficJudge{}
 }
+
+// DescribeTraffic says how the requests of the running rollout compare with the stable release's, or is empty.
+func (t *Tracker) DescribeTraffic(svc *state.Service) string { return t.runningTraffic(svc).describe() }
+
+// MarkOfTraffic changes whenever DescribeTraffic does, and is cheaper.
+func (t *Tracker) MarkOfTraffic(svc *state.Service) TrafficMark { return t.runningTraffic(svc).mark() }
 
 // waitsForTraffic never lets the wait for a verdict take the time that the rest of the rollout needs.
 func (p *progress) waitsForTraffic(bakeEnded time.Duration) (until time.Duration, waits bool) {
-	until, waits = p.traffic.waits(p.term, bakeEnded, p.Policy)
+	until, waits = p.traffic.waits(p.Term, bakeEnded, p.Policy)
 	until = min(until, p.nextWaveDue())
-	return until, waits && p.now() < until && track.OpenWave(p.Rollout).PromotedBy == ""
+	return until, waits && p.Now() < until && track.OpenWave(p.Rollout).PromotedBy == ""
 }
 
 // nextWaveDue is the latest time at which the next wave can open, or the last can end, if the rollout is to keep its deadline.

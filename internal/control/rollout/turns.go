@@ -24,21 +24,21 @@ const (
 
 // turnTooSoon reports whether the goal has changed so recently that hosts may still be waiting for their permits, or
 // the leader is too new to know which hosts are down.
-func (t *term) turnTooSoon(svc *state.Service) bool {
-	gap := turnGap + turnGapPerHost*time.Duration(count(svc.Members()))
-	return !t.hadTimeForReports() || t.now() < t.service(svc.Name()).permits.publishedAt+gap
+func (t *Term) turnTooSoon(svc *state.Service) bool {
+	gap := turnGap + turnGapPerHost*time.Duration(fleet.Count(svc.Members()))
+	return !t.HadTimeForReports() || t.Now() < t.leader.GoalPublishedAt(svc.Name())+gap
 }
 
 // chooseTurns picks as many of the candidates as the policy lets switch besides those that are switching already. It takes
 // one from each rack in turn.
-func (t *term) chooseTurns(svc *state.Service, policy *api.Policy, candidates, switching *roaring.Bitmap) *roaring.Bitmap {
+func (t *Term) chooseTurns(svc *state.Service, policy *api.Policy, candidates, switching *roaring.Bitmap) *roaring.Bitmap {
 	members := roaring.AndNot(t.stagesTakingTurns(svc), svc.Canaries())
-	room := fleet.MaySwitch(policy.MaxUnavailable, count(members)) - count(switching)
+	room := fleet.MaySwitch(policy.MaxUnavailable, fleet.Count(members)) - fleet.Count(switching)
 	if room <= 0 {
 		return roaring.New()
 	}
 	var regions [][]uint32
-	for _, region := range t.state.Regions() {
+	for _, region := range t.State.Regions() {
 		var racks [][]uint32
 		for _, rack := range region.Racks {
 			bound := fleet.MaySwitch(policy.MaxUnavailablePerRack, int(rack.Hosts.AndCardinality(members)))
@@ -53,7 +53,7 @@ func (t *term) chooseTurns(svc *state.Service, policy *api.Policy, candidates, s
 
 // first returns up to n hosts of a set.
 func first(hosts *roaring.Bitmap, n int) []uint32 {
-	return hosts.ToArray()[:max(0, min(n, count(hosts)))]
+	return hosts.ToArray()[:max(0, min(n, fleet.Count(hosts)))]
 }
 
 func letSwitch(hosts *roaring.Bitmap) *api.Command {
@@ -74,13 +74,13 @@ func (p *progress) waitingForTurn() *roaring.Bitmap {
 
 // down returns the counted hosts that report, and have nothing healthy.
 func (p *progress) down() *roaring.Bitmap {
-	return roaring.AndNot(p.present, p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY))
+	return roaring.AndNot(p.present, p.Reports.HostsWithAny(p.Service, api.Fact_KIND_HEALTHY))
 }
 
 // nextTurn returns the next step of a wave in which hosts are ready to switch and waiting for their turn, or false if none is.
-func (p *progress) nextTurn() (decision, bool) {
+func (p *progress) nextTurn() (Decision, bool) {
 	if p.waiting.IsEmpty() {
-		return decision{}, false
+		return Decision{}, false
 	}
 	candidates := roaring.And(p.waiting, p.reported(api.Fact_KIND_HOLDS, p.Release.Build))
 	// After a single failure only a second host may follow, until that has shown whether the build is at fault.
@@ -90,45 +90,45 @@ func (p *progress) nextTurn() (decision, bool) {
 	case awaitsSecond && !second.Intersects(p.assigned):
 		candidates = roaring.BitmapOf(first(roaring.And(candidates, second), 1)...)
 	case awaitsSecond || p.cannotSucceed():
-		return decision{}, false
+		return Decision{}, false
 	}
 	if candidates.IsEmpty() {
-		return decision{}, false
+		return Decision{}, false
 	}
 
-	switching := roaring.And(fleet.Hosts(p.svc.Turns.Admitted), roaring.Or(p.counted, p.reports.Present()))
+	switching := roaring.And(fleet.Hosts(p.svc.Turns.Admitted), roaring.Or(p.counted, p.Reports.Present()))
 	switching.And(p.svc.Members())
 	switching.AndNot(p.reported(api.Fact_KIND_HEALTHY, p.Release.Id))
 	switching.AndNot(roaring.And(p.reported(api.Fact_KIND_GAVE_UP, p.Id), p.reported(api.Fact_KIND_HEALTHY, p.Previous.GetId())))
 	switching.Or(p.down())
-	d := decision{wait: waitf("hosts to take their turns under rollout.max_unavailable: %d switching, %d waiting",
-		count(switching), count(p.waiting))}
+	d := Decision{Wait: Waitf("hosts to take their turns under rollout.max_unavailable: %d switching, %d waiting",
+		fleet.Count(switching), fleet.Count(p.waiting))}
 	if !switching.IsEmpty() {
-		d.wait.what += " (" + p.state.Host(switching.Minimum()).Name + ": " + p.whyNotHealthy(switching.Minimum()) + ")"
+		d.Wait.What += " (" + p.State.Host(switching.Minimum()).Name + ": " + p.whyNotHealthy(switching.Minimum()) + ")"
 	}
 	if p.PausedBy != "" {
-		d.wait = waitf("an operator to resume it (paused by %s)", p.PausedBy)
+		d.Wait = Waitf("an operator to resume it (paused by %s)", p.PausedBy)
 	} else if !p.turnTooSoon(p.svc) {
 		// A host that is down already has nothing to lose.
 		chosen := p.chooseTurns(p.svc, p.Policy, roaring.AndNot(candidates, switching), switching)
 		if chosen.Or(roaring.And(candidates, switching)); !chosen.IsEmpty() {
-			d.command = letSwitch(chosen)
+			d.Command = letSwitch(chosen)
 		}
 	}
 	return d, true
 }
 
-// nextTurnBack returns the next step of a rollback in which hosts take turns. Hosts that are not healthy need no turn and go
+// NextTurnBack returns the next step of a rollback in which hosts take turns. Hosts that are not healthy need no turn and go
 // back by themselves, but they use up the bound while they do.
-func (t *term) nextTurnBack(svc *state.Service) decision {
+func (t *Term) NextTurnBack(svc *state.Service) Decision {
 	turns := svc.Turns
 	began, ends := fleet.Millis(turns.BeganFleetMs), fleet.Millis(turns.EndsFleetMs)
 	waiting, admitted := fleet.Hosts(turns.Waiting), fleet.Hosts(turns.Admitted)
 	lingering := roaring.New() // the waiting hosts that are healthy on a release that is being left
 	for _, release := range turns.Leaving {
-		lingering.Or(roaring.And(waiting, t.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, release)))
+		lingering.Or(roaring.And(waiting, t.Reports.Hosts(svc.Name(), api.Fact_KIND_HEALTHY, release)))
 	}
-	switching := roaring.Or(roaring.And(admitted, svc.Counted()), roaring.And(roaring.Or(admitted, waiting), t.reports.Present()))
+	switching := roaring.Or(roaring.And(admitted, svc.Counted()), roaring.And(roaring.Or(admitted, waiting), t.Reports.Present()))
 	switching.And(svc.Members())
 	switching.AndNot(roaring.Or(lingering, t.reportedOfStable(svc, api.Fact_KIND_HEALTHY, (*api.Release).GetId)))
 
@@ -136,33 +136,53 @@ func (t *term) nextTurnBack(svc *state.Service) decision {
 	// cannot run the stable release, since the next rollout may be what mends it.
 	broken := t.reportedOfStable(svc, api.Fact_KIND_KEEPS_FAILING, (*api.Release).GetRollout)
 	switching.AndNot(broken)
-	finished := lingering.IsEmpty() && !switching.Intersects(t.reports.Present()) && t.allAccountedFor(waiting)
-	if finished || t.now() >= ends {
-		return decision{command: letSwitch(roaring.New())}
+	finished := lingering.IsEmpty() && !switching.Intersects(t.Reports.Present()) && t.allAccountedFor(waiting)
+	if finished || t.Now() >= ends {
+		return Decision{Command: letSwitch(roaring.New())}
 	}
 
-	d := decision{wait: waitf("hosts to take their turns to roll back, under rollout.max_unavailable: %d switching, %d waiting",
-		count(switching), count(lingering)).until(ends)}
+	d := Decision{Wait: Waitf("hosts to take their turns to roll back, under rollout.max_unavailable: %d switching, %d waiting",
+		fleet.Count(switching), fleet.Count(lingering)).Until(ends)}
 	if t.turnTooSoon(svc) {
 		return d
 	}
 	chosen := t.chooseTurns(svc, svc.Spec.Policy, lingering, switching)
 	// The bound yields to the deadline: no more hosts may be left than an even pace would leave by now.
-	all := count(waiting) + count(admitted)
-	mayBeLeft := all - int(float64(all)*float64(t.now()-began)/float64(ends-began))
-	chosen.AddMany(first(roaring.AndNot(lingering, chosen), count(lingering)-count(chosen)-mayBeLeft))
+	all := fleet.Count(waiting) + fleet.Count(admitted)
+	mayBeLeft := all - int(float64(all)*float64(t.Now()-began)/float64(ends-began))
+	chosen.AddMany(first(roaring.AndNot(lingering, chosen), fleet.Count(lingering)-fleet.Count(chosen)-mayBeLeft))
 	if !chosen.IsEmpty() {
-		d.command = letSwitch(chosen)
+		d.Command = letSwitch(chosen)
 	}
 	return d
 }
 
 // allAccountedFor reports whether each of the hosts is either reporting or has been silent for some time. Hosts that are only
 // moving to another relay, or to a new leader, must not be taken for gone.
-func (t *term) allAccountedFor(hosts *roaring.Bitmap) bool {
-	absent := t.reports.Absent()
-	if absent == nil || !t.hadTimeForReports() {
+func (t *Term) allAccountedFor(hosts *roaring.Bitmap) bool {
+	absent := t.Reports.Absent()
+	if absent == nil || !t.HadTimeForReports() {
 		return false
 	}
-	return roaring.AndNot(roaring.And(hosts, t.state.AllHosts()), roaring.Or(absent, t.reports.Present())).IsEmpty()
+	return roaring.AndNot(roaring.And(hosts, t.State.AllHosts()), roaring.Or(absent, t.Reports.Present())).IsEmpty()
+}
+
+// stagesTakingTurns returns the hosts of every stage in which hosts take turns. A bound that is a share is a share of these.
+func (t *Term) stagesTakingTurns(svc *state.Service) *roaring.Bitmap {
+	all, taking := roaring.New(), roaring.Or(fleet.Hosts(svc.Turns.Waiting), fleet.Hosts(svc.Turns.Admitted))
+	for stage := range svc.Stages {
+		if hosts := svc.HostsIn(stage); hosts.Intersects(taking) {
+			all.Or(hosts)
+		}
+	}
+	return all
+}
+
+// reportedOfStable returns the hosts that report a fact about the stable release of their own stage.
+func (t *Term) reportedOfStable(svc *state.Service, kind api.Fact_Kind, subject func(*api.Release) string) *roaring.Bitmap {
+	all := roaring.New()
+	for stage := range svc.Stages {
+		all.Or(roaring.And(svc.HostsIn(stage), t.Reports.Hosts(svc.Name(), kind, subject(svc.StableIn(stage)))))
+	}
+	return all
 }

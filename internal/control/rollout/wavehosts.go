@@ -26,7 +26,7 @@ func (p *progress) chooseWaveHosts(n int) *roaring.Bitmap {
 		hosts = p.spreadOverRacks(roaring.And(p.holding, p.down()), n)
 	}
 	for _, eligible := range []*roaring.Bitmap{roaring.AndNot(p.holding, p.evidence.flaky), p.holding} {
-		hosts.Or(p.spreadOverRacks(roaring.AndNot(eligible, hosts), n-count(hosts)))
+		hosts.Or(p.spreadOverRacks(roaring.AndNot(eligible, hosts), n-fleet.Count(hosts)))
 	}
 	return hosts
 }
@@ -36,10 +36,10 @@ func (p *progress) chooseWaveHosts(n int) *roaring.Bitmap {
 func (p *progress) spreadOverRacks(eligible *roaring.Bitmap, n int) *roaring.Bitmap {
 	free := roaring.AndNot(eligible, roaring.Or(p.assigned, p.waiting))
 	unavailable := func(host uint32) bool { return !free.Contains(host) }
-	offset := int(crc32.ChecksumIEEE([]byte(p.Release.Build))>>8) + count(p.assigned)
+	offset := int(crc32.ChecksumIEEE([]byte(p.Release.Build))>>8) + fleet.Count(p.assigned)
 
 	var regions [][]uint32
-	for _, region := range p.state.Regions() {
+	for _, region := range p.State.Regions() {
 		var racks [][]uint32
 		for _, rack := range region.Racks {
 			racks = append(racks, slices.DeleteFunc(rotate(rack.Hosts.ToArray(), offset), unavailable))

@@ -5,8 +5,8 @@ var Bugs = []Bug{
 	{
 		Name: "deadline-restarts", Promise: "P1", What: "each new leader starts the deadline afresh",
 		Edits: []Edit{{
-			"internal/control/rollout/progress.go", "if p.now() >= track.GiveUpAt(p.Rollout) &&",
-			"if p.now() >= max(track.GiveUpAt(p.Rollout), p.began+fleet.TimeAllowed(p.Policy)) &&",
+			"internal/control/rollout/progress.go", "if p.Now() >= track.GiveUpAt(p.Rollout) &&",
+			"if p.Now() >= max(track.GiveUpAt(p.Rollout), p.began+fleet.TimeAllowed(p.Policy)) &&",
 		}},
 		Check: scenario("wrong-clocks"),
 	},
@@ -85,12 +85,12 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "skip-the-permit-wait", Promise: "P5", What: "a rollback commits while permits are still good",
-		Edits: []Edit{{"internal/control/rollout/service.go", "if s.now() < expired || !mayPropose", "if !mayPropose"}},
+		Edits: []Edit{{"internal/control/leader/service.go", "if s.Now() < expired || !mayPropose", "if !mayPropose"}},
 		Check: []string{"explore", "--seeds", "200"},
 	},
 	{
 		Name: "forget-extended-permits", Promise: "P5", What: "a change of goal waits only as long as ordinary permits last",
-		Edits: []Edit{{"internal/control/rollout/permits.go", "return fleet.ExtendedPermitDrain", "return fleet.PermitDrain"}},
+		Edits: []Edit{{"internal/control/leader/permits.go", "return fleet.ExtendedPermitDrain", "return fleet.PermitDrain"}},
 		Check: []string{"explore", "--seeds", "200"},
 	},
 	{
@@ -108,7 +108,7 @@ var Bugs = []Bug{
 		Edits: []Edit{
 			{"internal/control/rollout/waves.go", "if healthy < need {", "if healthy+1 < need || healthy == 0 {"},
 			{"internal/control/rollout/attestation.go", "\tenough, allAnswered :=",
-				"\tif rest := roaring.AndNot(p.counted, p.present); count(rest) == 1 {\nproven.Or(rest)\n}\nenough, allAnswered :="},
+				"\tif rest := roaring.AndNot(p.counted, p.present); fleet.Count(rest) == 1 {\nproven.Or(rest)\n}\nenough, allAnswered :="},
 		},
 		Check: scenario("dead-host"),
 	},
@@ -141,7 +141,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "fix-never-ships", Promise: "P9", What: "after a bad commit the train takes no later one",
-		Edits: []Edit{{"internal/control/rollout/search.go", "\tgaps, beyond := splitAtFailures(svc, waiting)\n", "\tgaps, beyond := splitAtFailures(svc, waiting)\n" +
+		Edits: []Edit{{"internal/control/train/search.go", "\tgaps, beyond := splitAtFailures(svc, waiting)\n", "\tgaps, beyond := splitAtFailures(svc, waiting)\n" +
 			"\tif len(gaps) > 0 {\n\t\tgaps, beyond = gaps[:1], nil\n\t}\n"}},
 		Check: scenario("commits-through-faults"),
 	},
@@ -187,7 +187,7 @@ var Bugs = []Bug{
 	{
 		Name: "keep-the-sides", Promise: "P5", What: "each round gives the suspect the hosts that it has failed on, so one sick host can convict",
 		Edits: []Edit{
-			{"internal/control/rollout/trials.go", "sides[len(sides)-1-i].Hosts", "sides[i].Hosts"},
+			{"internal/control/train/trials.go", "sides[len(sides)-1-i].Hosts", "sides[i].Hosts"},
 			{"internal/control/judge/verdict.go", "oneHost := t.OnHosts && len(t.LostOn) < 2", "oneHost := false"},
 		},
 		Check: []string{"explore", "--with", "canaries", "--seeds", "40"},

@@ -1,0 +1,278 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
+	"github.com/fleetwave/fleetwave/internal/control/train"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+const (
+	maxQueuedOrders = 64
+	// To decide takes time for each waiting commit, under the lock that all services share. So while nothing is written to a service's
+	// record, it rests for this long for each commit between two decisions. With up to a thousand that is no longer than a step.
+	restPerCommit = 20 * time.Microsecond
+)
+
+// A service is what the leader holds in memory for one service. It collects decisions from its parts, and orders from
+// operators, and sends them to the log one at a time. No service waits for another.
+type service struct {
+	*term
+	attention
+	permits  permits
+	rollouts *rollout.Tracker
+	train    *train.Train
+
+	// orders are the operators' commands that have yet to be proposed, oldest first.
+	orders []*Proposal
+	slot   proposalSlot
+	// holdsProposals says that the last decision had commands, which may still be waiting.
+	holdsProposals bool
+	// rejections holds back the leader's own commands, and never an order.
+	rejections rejections
+	// restsUntil is when it next decides, unless an order comes or its ChangedIndex is no longer decidedOn.
+	restsUntil time.Duration
+	decidedOn  uint64
+	// waiting is what the status shows the service to be waiting for.
+	waiting rollout.Wait
+}
+
+func newService(t *term, name string) *service {
+	return &service{
+		term: t, rollouts: t.Tracker(name), train: train.New(t.Term),
+		permits: permits{term: t, expiries: map[fleet.Scope]time.Duration{}}, rejections: rejections{},
+	}
+}
+
+// A Proposal is a command on its way to the log.
+type Proposal struct {
+	Command *api.Command
+	slot    *proposalSlot // nil until it is proposed, and for an order that is committed at once
+	// decidedOn is the ChangedIndex of the service, if this is one of the leader's own commands about one. Otherwise it is zero.
+	decidedOn uint64
+}
+
+// A proposalSlot lets one proposal at a time be on its way to the log, so that each is decided on the result of the last.
+type proposalSlot struct{ inFlight bool }
+
+// propose hands a proposal to the driver, unless the slot is taken.
+func (s *proposalSlot) propose(out *Effects, now *api.Stamp, p *Proposal) {
+	if !s.inFlight {
+		s.inFlight = true
+		p.Command.At, p.slot = now, s
+		out.Proposals = append(out.Proposals, p)
+	}
+}
+
+// enqueue takes an order that may revoke permits.
+func (s *service) enqueue(order *Proposal) error {
+	if len(s.orders) >= maxQueuedOrders {
+		return ErrBusy
+	}
+	s.orders, s.restsUntil = append(s.orders, order), 0
+	return nil
+}
+
+// step publishes the service's goal if that has become safe, and moves the service on by at most one command.
+func (s *service) step(out *Effects, svc *state.Service) {
+	if !s.goalPublished(svc) && s.durability.mayPublish(svc) {
+		s.permits.publish(svc.Goal)
+		out.Goals = append(out.Goals, svc.Goal)
+	}
+	if !s.slot.inFlight && (s.Now() >= s.restsUntil || s.decidedOn != svc.ChangedIndex) {
+		s.proposeNext(out, svc)
+		s.restsUntil, s.decidedOn = 0, svc.ChangedIndex
+		if rest := time.Duration(len(svc.Queue())) * restPerCommit; rest > rollout.StepEvery {
+			s.restsUntil = s.Now() + rest
+		}
+	}
+	if s.Now() < s.restsUntil {
+		s.WakeAt(svc.Name(), s.restsUntil)
+	}
+	s.rollouts.Rollbacks.Update(svc)
+}
+
+// goalPublished reports whether hosts have been sent all that they are to get. After a loss of decisions that is nothing.
+func (s *service) goalPublished(svc *state.Service) bool {
+	return s.permits.published == svc.Goal || svc.Loss != nil
+}
+
+// proposeNext proposes the first of the service's next commands whose revoked permits have all expired. The others go on
+// waiting for theirs meanwhile. It decides afresh at each step, so a more urgent command can take the place of a waiting one.
+func (s *service) proposeNext(out *Effects, svc *state.Service) {
+	s.train.Canaries.Observe(svc)
+	own := s.decide(svc)
+	forCanaries, work := s.train.Canaries.Decide(svc)
+	forCanaries = slices.DeleteFunc(forCanaries, func(cmd *api.Command) bool {
+		held := s.rejections.holdsBack(s.Now(), svc, cmd)
+		own.Wait = cmp.Or(held, own.Wait)
+		return held.What != "" || svc.Loss != nil
+	})
+	s.waiting = own.Wait
+	out.Challenges = slices.Concat(out.Challenges, own.Challenges, work.Challenges)
+	out.Analyses = slices.Concat(out.Analyses, own.Analyses, work.Analyses)
+
+	s.permits.resume()
+	early := s.train.Canaries.ScopesBeforeSuccess(svc)
+	s.permits.suspend(svc.Goal, early)
+	s.permits.keepSuspended(early)
+	s.settleEndings(out, svc)
+	proposals, mayPropose := s.chooseProposals(out, svc, own.Command, forCanaries)
+	s.holdsProposals = len(proposals) > 0
+	for _, p := range proposals {
+		p.Command.Service, p.Command.At = svc.Name(), s.Stamp
+		revoked, withdrawn := s.State.TakesAway(p.Command)
+		s.permits.withdrawing = append(s.permits.withdrawing, withdrawn...)
+		expired := s.permits.suspend(svc.Goal, revoked)
+		if s.Now() < expired {
+			s.WakeAt(svc.Name(), expired)
+		}
+		if s.Now() < expired && !slices.Contains(forCanaries, p.Command) {
+			s.waiting = rollout.Waitf("permits to run out, before the goal changes").Until(expired)
+		}
+		success := p.Command.GetSucceed() != nil
+		needsIntent := success && mayPropose && !s.intent.want(svc.Name())
+		if needsIntent && s.Now() >= expired {
+			s.waiting = rollout.Waitf("notice of the success to be copied to one more controller, or to a store")
+		}
+		if s.Now() < expired || !mayPropose || needsIntent || s.slot.inFlight {
+			s.permits.keepSuspended(revoked)
+			continue
+		}
+		if success {
+			s.intent.endingProposed(svc.Name())
+		}
+		s.orders = slices.DeleteFunc(s.orders, func(order *Proposal) bool { return order == p })
+		state.MarkDrained(p.Command, revoked)
+		s.slot.propose(out, s.Stamp, p)
+	}
+}
+
+// settleEndings confirms a provisional ending under an intent. If the deadline has come and none can be had, the ending gives way.
+func (s *service) settleEndings(out *Effects, svc *state.Service) {
+	for _, r := range svc.Unsettled() {
+		settle := &api.SettleEnding{Rollout: r.Id}
+		switch mayDecide := s.durability.mayDecide(); {
+		case r.Ending == nil:
+			continue
+		case mayDecide && s.goalPublished(svc) && s.intent.want(svc.Name()):
+			s.intent.endingProposed(svc.Name())
+		case !mayDecide && s.durability.outOfTime(r):
+			settle.GivesWay = true
+		default:
+			continue
+		}
+		s.slot.propose(out, s.Stamp, &Proposal{Command: &api.Command{Service: svc.Name(), Kind: &api.Command_SettleEnding{SettleEnding: settle}}})
+		return
+	}
+}
+
+// chooseProposals returns what may go to the log next, most urgent first, and whether the log is ready for it. A rollback at
+// the deadline goes alone, and so does an operator's order. The leader's other commands come after those.
+func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Command, forCanaries []*api.Command) ([]*Proposal, bool) {
+	settled := s.goalPublished(svc) && s.durability.knowsEveryRollout(svc)
+	switch {
+	case own.GetFail() != nil && s.Now() >= track.GiveUpAt(svc.Running()):
+		return []*Proposal{{Command: own, decidedOn: svc.ChangedIndex}}, true
+	case s.mayYetShowNoLoss(svc):
+	case len(s.orders) > 0 && s.orders[0].Command.GetStartRollout() != nil && (!settled || s.durability.stuck()):
+		// Do not start a rollout until earlier entries are durable. Its rollback at the deadline would be shown without
+		// waiting for that, and would expose them.
+		if s.durability.stuck() {
+			out.Refused = append(out.Refused, s.orders[0])
+			s.orders = s.orders[1:]
+		}
+		return nil, false
+	case len(s.orders) > 0:
+		return []*Proposal{s.orders[0]}, true
+	case s.durability.stuck() && svc.TurnsBack(own):
+		return []*Proposal{{Command: own, decidedOn: svc.ChangedIndex}}, s.goalPublished(svc)
+	}
+
+	var proposals []*Proposal
+	for _, cmd := range append([]*api.Command{own}, forCanaries...) {
+		if cmd != nil {
+			proposals = append(proposals, &Proposal{Command: cmd, decidedOn: svc.ChangedIndex})
+		}
+	}
+	mayPropose := s.durability.mayDecide() && settled
+	if own != nil && !mayPropose {
+		s.waiting = rollout.Waitf("the last decision to be copied to one more controller, or to a store")
+	}
+	if !s.durability.mayDecide() {
+		return nil, false
+	}
+	return proposals, mayPropose
+}
+
+// decide returns the leader's own next move. Each source of commands gets a turn only if those before it have none.
+func (s *service) decide(svc *state.Service) (d rollout.Decision) {
+	restartSoak := s.train.WatchSoaks(svc)
+	s.rollouts.ObserveStable(svc)
+	switch {
+	case svc.Deleted:
+		return rollout.Decision{}
+	case svc.Loss != nil:
+		return s.decideAfterLoss(svc)
+	case svc.Running() == nil && track.TakingTurnsBack(svc.Turns):
+		d = s.NextTurnBack(svc)
+	case svc.Running() == nil:
+		d = s.train.StartNext(svc)
+	default:
+		d = s.decideRollout(svc)
+	}
+	if incident := s.rollouts.IncidentAfterVerdict(svc); incident != nil && d.Command.GetFail() == nil {
+		d.Command = incident
+	}
+	if restartSoak != nil && d.Command.GetFail() == nil {
+		d.Command = restartSoak
+	}
+	// Nothing that is about to start may miss a host that belongs in its stage. A running rollout's own steps go first.
+	if (d.Command == nil || svc.Running() == nil) && !track.TakingTurnsBack(svc.Turns) && svc.NeedsRegrouping() {
+		d.Command = &api.Command{Kind: &api.Command_RegroupStages{RegroupStages: &api.Done{}}}
+	}
+	// A host that is back must count again before a success, but nothing may hold up a rollback.
+	if ignore := s.rollouts.IgnoreSilent(svc); ignore != nil && (d.Command == nil || d.Command.GetSucceed() != nil) {
+		d.Command = ignore
+	}
+	if d.Command == nil && rollout.UnreadBranch(svc).What != "" {
+		d.Command = s.train.NoteBranchRead(svc)
+	}
+	if d.Command == nil {
+		d.Command = s.rollouts.KeepHome(svc)
+	}
+	if d.Command == nil {
+		d.Command = s.rollouts.NameOldRelease(svc)
+	}
+	if d.Command == nil {
+		d.Command = s.rollouts.Rollbacks.RecordReturns(svc)
+	}
+	if d.Command == nil {
+		d.Command = s.Builds.StopOverdue(s.Now(), svc)
+	}
+	if held := s.rejections.holdsBack(s.Now(), svc, d.Command); held.What != "" {
+		d.Command, d.Wait = nil, held
+	}
+	if d.Command == nil {
+		if update := s.Stores.NextUpdate(svc); s.rejections.holdsBack(s.Now(), svc, update).What == "" {
+			d.Command = update
+		}
+	}
+	return d
+}
+
+// decideRollout returns the next step of the running rollout, or else has hosts fetch the build that is to follow it.
+func (s *service) decideRollout(svc *state.Service) rollout.Decision {
+	s.train.FollowRollout(svc)
+	d := s.rollouts.NextStep(svc, s.waiting.What)
+	if d.Command == nil {
+		d.Command = s.train.PrefetchNext(svc)
+	}
+	return d
+}
