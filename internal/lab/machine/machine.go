@@ -42,6 +42,7 @@ type Machine struct {
 	main         int // 0 while there is none
 	cpu          map[processID]time.Duration
 	peakRSSBytes int64
+	pinsBuilds   bool // the main process has been seen with locked memory
 	// holds counts, for a process, the faults that keep it frozen when the rest of the machine is thawed.
 	holds map[processID]int
 }
@@ -70,7 +71,14 @@ func Boot(c Config) (*Machine, error) {
 	if err := c.Within(m.init.Start); err != nil {
 		return nil, err
 	}
-	go m.listen(news, c.Exited)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		m.listen(news, c.Exited)
+	}()
+	if slices.Contains(c.Command, "agent") {
+		go m.sampleMemory(ended)
+	}
 	return m, nil
 }
 
@@ -200,11 +208,7 @@ func (m *Machine) Usage() (u Usage) {
 			m.cpu[s.processID] = s.cpu
 		}
 	}
-	var peak int64
-	for _, pid := range main {
-		u.RSSBytes, peak = u.RSSBytes+RSSBytes(pid), peak+memoryBytes(pid, "VmHWM")
-	}
-	m.peakRSSBytes = max(m.peakRSSBytes, peak)
+	u.RSSBytes = m.noteMemory(main)
 	for _, cpu := range m.cpu {
 		u.CPU += cpu
 	}

@@ -36,6 +36,7 @@ type buildMeter struct {
 	newest uint64
 	// written has what each node's disk wrote during the step, for the nodes that have one of their own.
 	written map[string]int64
+	cpu     result.CPUTimes
 }
 
 type counters struct {
@@ -99,8 +100,8 @@ func (m *buildMeter) add(commit *api.Commit, build *api.Build) {
 	m.builds[commit.Build] = b
 }
 
-// countWrites measures what the disks write until the context ends.
-func (m *buildMeter) countWrites(ctx context.Context) {
+// countCosts measures CPU time, and what the disks write, until the context ends.
+func (m *buildMeter) countCosts(ctx context.Context) {
 	read := func() map[string]int64 {
 		counts := map[string]int64{}
 		for _, n := range slices.Concat(m.Nodes(scenario.Store), m.service.CountedHosts()) {
@@ -113,8 +114,9 @@ func (m *buildMeter) countWrites(ctx context.Context) {
 		}
 		return counts
 	}
-	before := read()
+	before, cpuBefore := read(), m.CPUTimes()
 	<-ctx.Done()
+	m.cpu = m.CPUTimes().Since(cpuBefore)
 	m.written = read()
 	for name := range m.written {
 		m.written[name] -= before[name]
@@ -135,7 +137,7 @@ func (m *buildMeter) sent(b readyBuild, since time.Duration) (share float64, kno
 }
 
 // measure fills in the figures for builds and their costs.
-func (m *buildMeter) measure(out *result.Commits) {
+func (m *buildMeter) measure(out *result.Step) {
 	var seconds, shares []float64
 	costs := result.Costs{SizeBytes: m.service.SizeBytes()}
 	for _, b := range m.builds {
@@ -157,6 +159,10 @@ func (m *buildMeter) measure(out *result.Commits) {
 	out.BuiltToReady, out.BuilderCopies = result.Median(seconds), result.Median(shares)
 	costs.StoreBytes, costs.HostBytes = m.writtenBy(m.Nodes(scenario.Store)), m.writtenBy(m.service.CountedHosts())
 	out.SetCosts(costs)
+	if out.SwitchesPerHost != nil && costs.Builds > 0 {
+		switches := *out.SwitchesPerHost * float64(len(m.service.CountedHosts()))
+		out.RoleCPU = m.cpu.ByRole(m.work(costs.SizeBytes, costs.Builds, switches))
+	}
 }
 
 func (m *buildMeter) writtenBy(nodes []*testbed.Node) (all []int64) {

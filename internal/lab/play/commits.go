@@ -50,7 +50,7 @@ func (c *commits) act(ctx context.Context) {
 	defer stop()
 	meters.Go(func() { c.built.readCounters(metering) })
 	meters.Go(func() { c.built.readBuilds(metering) })
-	meters.Go(func() { c.built.countWrites(metering) })
+	meters.Go(func() { c.built.countCosts(metering) })
 	meters.Go(func() { c.bars.keepReading(metering) })
 
 	for i, at := range c.Scenario.MergeTimes(c.number) {
@@ -189,7 +189,7 @@ func (c *commits) measure(record *result.Record, out *result.Step) {
 	}
 	out.Ending, out.MostExposed = c.endings(record, rollouts)
 	record.MeasureHosts(out.Commits, c.service.Name, c.began(), c.ended())
-	c.built.measure(out.Commits)
+	c.built.measure(out)
 	for _, r := range rollouts {
 		if out.Rollouts++; testbed.Outcome(r.Rollout) == scenario.RolledBack {
 			out.RolledBack++

@@ -31,13 +31,13 @@ type meter struct {
 	// hosts are those that the service had when the step began.
 	hosts     []scenario.Node
 	traffic   network.Traffic
-	cpu       time.Duration
+	cpu       result.CPUTimes
 	allStaged time.Duration
 	stopped   time.Duration
 }
 
 func newMeter(ctx context.Context, st *step) *meter {
-	m := &meter{step: st, done: make(chan struct{}), cpu: st.Usage().CPU}
+	m := &meter{step: st, done: make(chan struct{}), cpu: st.CPUTimes()}
 	m.ctx, m.cancel = context.WithCancel(ctx)
 	for _, n := range st.service.CountedHosts() {
 		m.hosts = append(m.hosts, n.Node)
@@ -71,7 +71,7 @@ func (m *meter) run() {
 			again = len(m.reachable()) > len(holders)
 		}
 	}
-	m.cpu = m.Usage().CPU - m.cpu
+	m.cpu = m.CPUTimes().Since(m.cpu)
 }
 
 // stop gives the meter the time grace to finish by itself, and then ends it.
@@ -167,9 +167,23 @@ func (m *meter) figures(sizeBytes int64) *result.Transfer {
 	}
 	// A host that joins adds to the count of holders, so it must add to the count of hosts.
 	t.SetFinished(finished, max(len(m.hosts), len(finished)))
-	t.SetCPU(m.cpu, len(finished))
+	t.SetCPU(m.cpu.Total(), len(finished))
 	if m.allStaged > 0 {
 		t.AllStaged = result.Seconds(m.allStaged - m.began())
 	}
 	return t
+}
+
+// work says what the step gave the nodes to do.
+func (st *step) work(sizeBytes int64, builds int, deliveries float64) result.Work {
+	plain := func(nodes []*testbed.Node) (all []scenario.Node) {
+		for _, n := range nodes {
+			all = append(all, n.Node)
+		}
+		return all
+	}
+	return result.Work{
+		SizeBytes: sizeBytes, Builds: float64(builds), Deliveries: deliveries,
+		Hosts: plain(st.service.CountedHosts()), Stores: plain(st.Nodes(scenario.Store)), Builders: plain(st.Nodes(scenario.Builder)),
+	}
 }

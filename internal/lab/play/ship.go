@@ -59,6 +59,9 @@ func (s *ship) measure(record *result.Record, out *result.Step) {
 	out.Rollout, out.Reason = r.GetId(), cmp.Or(r.GetEnding().GetReason(), s.state().Error)
 	out.Floor = result.Of(float64(s.Scenario.ShipFloor(s.service.Name, s.bundle.SizeBytes)))
 	out.Transfer = s.meter.figures(s.bundle.SizeBytes)
+	if out.CPUPerGB != nil {
+		out.RoleCPU = s.meter.cpu.ByRole(s.work(out.SizeBytes, 1, float64(len(out.Finished))))
+	}
 	out.Ending, _ = s.endings(record, s.rollouts())
 	if r.GetEnding() != nil {
 		out.Seconds = result.Seconds(r.EndSeen - s.began())

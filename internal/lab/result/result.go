@@ -99,6 +99,7 @@ type Step struct {
 	Floor   Number `json:"floor_s,omitempty"`
 	Seconds Number `json:"seconds"`
 	*Transfer
+	*RoleCPU
 	*Ending
 	*Commits
 }

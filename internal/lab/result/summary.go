@@ -23,6 +23,10 @@ func (r *Result) Summary() string {
 			line("    wan_copies_per_region=%s copies_per_rack=%s store_copies=%s host_copies=%s cpu_s_per_gb=%s",
 				show(t.WANCopiesPerRegion), show(t.CopiesPerRack), show(t.StoreCopies), show(t.HostCopies), show(t.CPUPerGB))
 		}
+		if c := s.RoleCPU; c != nil {
+			line("    agent_cpu_s_per_gb=%s store_cpu_s_per_gb=%s builder_cpu_s_per_gb=%s",
+				show(c.AgentCPUPerGB), show(c.StoreCPUPerGB), show(c.BuilderCPUPerGB))
+		}
 		if c := s.Commits; c != nil {
 			m := c.MergeToHealthy
 			line("    merge_to_healthy_s p50=%s p99=%s max=%s rollouts=%d culprits=%v held=%v",

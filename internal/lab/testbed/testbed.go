@@ -354,28 +354,6 @@ func (b *Bed) Node(name string) *Node {
 // Service returns one of the scenario's services.
 func (b *Bed) Service(name string) *Service { return b.services[name] }
 
-// Usage returns the CPU time of all Fleetwave's processes so far, shippers included, and the highest peak memory of any
-// agent.
-func (b *Bed) Usage() (total machine.Usage) {
-	Each(b.Nodes(), func(n *Node) error {
-		u := n.Usage()
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		total.CPU += u.CPU
-		if n.Role == scenario.Host {
-			total.PeakRSSBytes = max(total.PeakRSSBytes, u.PeakRSSBytes)
-		}
-		return nil
-	})
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	total.CPU += b.shipCPU
-	for pid := range b.shippers {
-		total.CPU += machine.CPU(pid)
-	}
-	return total
-}
-
 // Mark records the start of a phase, and returns its time.
 func (b *Bed) Mark(phase history.Phase) time.Duration {
 	now := clock.Boot()
