@@ -20,7 +20,9 @@ const (
 	maxExcuses = 2
 	// Earlier failures are forgotten once a program has run for forgivenAfter.
 	forgivenAfter = 5 * time.Minute
-	quickRetry    = 100 * time.Millisecond
+	// A program is young until it has been ready for youngFor. An accident seldom comes so soon.
+	youngFor   = 10 * time.Second
+	quickRetry = 100 * time.Millisecond
 
 	// After giving up with nothing else to run, a host tries again at these intervals, doubling.
 	firstBackOff, maxBackOff = time.Second, 15 * time.Second
@@ -194,7 +196,8 @@ func (f *failures) strike(r *api.Release, p *api.Program, why string) {
 	record.Strikes++
 	// The host gives up at once if the start timed out, or if a restart failed while clients were waiting. More tries
 	// would take too long. A second look is a single try.
-	if failsSecondLook || p.Fault == api.Program_FAULT_NEVER_READY || record.Strikes > 1 && p.ReadyNs == 0 && !f.served() {
+	keptClientsWaiting := record.Strikes > 1 && p.ReadyNs == 0 && !f.served()
+	if failsSecondLook || p.Fault == api.Program_FAULT_NEVER_READY || keptClientsWaiting || f.crashedYoung(p, record) {
 		record.Strikes = max(record.Strikes, MaxTries)
 	}
 	f.answerForFallback(p, api.Record_FALLBACK_FAILS)
@@ -207,6 +210,15 @@ func (f *failures) strike(r *api.Release, p *api.Program, why string) {
 	}
 	f.failedAt[r.Rollout], f.faultAt[r.Rollout] = f.now, time.Duration(p.FaultNs)
 	f.blockedStarts = 0
+}
+
+// crashedYoung reports whether a candidate's first failure is one after which it gets no more clients. It must have crashed by itself
+// soon after it got ready, and the host must be able to take its second look beside the fallback. Any other failure may be an accident,
+// which must not cost a sound rollout this host. See journal/crashing-builds.md.
+func (f *failures) crashedYoung(p *api.Program, record *api.Record) bool {
+	young := p.ReadyNs != 0 && time.Duration(p.FaultNs-p.ReadyNs) < youngFor
+	fallback := f.assigned.Fallback
+	return p.ByItself && young && f.owesSecondLook(record) && fallback != nil && !f.lacks(fallback) && f.canWatch()
 }
 
 func (f *failures) noteHostError(r *api.Release, why string) {

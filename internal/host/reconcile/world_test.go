@@ -148,6 +148,9 @@ func (w *world) do(words []string) {
 		w.program(args[0]).Preparing = verb == "preparing"
 	case "crash":
 		w.end(w.program(args[0]), api.Program_FAULT_CRASHED, "crashed")
+	case "panic": // BUILD, which crashes by itself
+		w.program(args[0]).ByItself = true
+		w.end(w.program(args[0]), api.Program_FAULT_CRASHED, "panicked")
 	case "starve": // BUILD, for whose health command there has been no thread
 		w.end(w.program(args[0]), api.Program_FAULT_HOST, "could not be checked in time")
 	case "kill-supervisor":

@@ -219,6 +219,7 @@ func (s *Supervisor) unlessStopped(p *Program, d time.Duration, happen func()) {
 
 func (s *Supervisor) crash(p *Program, cause string) {
 	s.observeFailure(p, Crashes, cause)
+	p.ByItself = cause != Killed
 	s.end(p, api.Program_FAULT_CRASHED, "exited with status 1")
 }
 
