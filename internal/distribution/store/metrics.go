@@ -7,6 +7,10 @@ import (
 )
 
 func (s *store) measure(p *metrics.Scrape) {
+	if s.diskHangs() {
+		p.Unhealthy("cannot keep builds: its disk does not answer")
+		return // The other figures may wait for it.
+	}
 	whole, _ := s.report()
 	lacking := 0
 	s.mu.Lock()
