@@ -84,6 +84,8 @@ type generator struct {
 	// outages adds outsideKinds to the faults, and unplayed has the kinds of outage that are still to come in this round.
 	outages  bool
 	unplayed []string
+	// slowServers adds slowServerKinds.
+	slowServers bool
 	// dataLoss is a semaphore, shared with the maintainer, held by whoever makes a server lose data. The generator holds it
 	// exactly while recovering is set: from the loss until the servers have been healthy for recoveryPeriod.
 	dataLoss     chan struct{}
@@ -169,6 +171,9 @@ func (w *generator) draw(ctx context.Context) (*scenario.Fault, []scenario.Node)
 	if w.outages {
 		all = slices.Concat(kinds, outsideKinds)
 	}
+	if w.slowServers {
+		all = slices.Concat(all, slowServerKinds)
+	}
 	for _, k := range all {
 		if !k.shaped || w.bed.Network.Shaped() {
 			deck = append(deck, slices.Repeat([]kind{k}, k.weight)...)
@@ -232,6 +237,9 @@ func (w *generator) draw(ctx context.Context) (*scenario.Fault, []scenario.Node)
 		f.MBPerS = pick(rng, []float64{0.3, 2})
 	case scenario.ClockSkew:
 		f.S = pick(rng, []scenario.Seconds{-10800, -20, 20, 10800})
+	}
+	if w.slowServers {
+		w.worsen(f)
 	}
 	if losesData && w.recovering {
 		return nil, nil

@@ -18,6 +18,9 @@ type bases struct {
 	held   []*build
 	// fetching is the build that is being downloaded, or nil.
 	fetching *build
+	// begun is the build of the last download, which may have been broken off after so many pieces were received.
+	begun    *build
+	received int
 }
 
 func (b *bases) holds(id string) bool {
@@ -34,21 +37,28 @@ func (b *bases) fetch(most int) bool {
 	return true
 }
 
-// download fetches a build from the first store that answers, as deltas against the newest base. It is false if none does.
+// download fetches a build from the best store, as deltas against the newest base. It is false if none answers.
 func (b *bases) download(next *build) bool {
-	i := slices.IndexFunc(b.w.stores, func(s *store) bool { return b.Talks(s.Process) })
-	if i < 0 {
+	s := b.bestStore()
+	if s == nil {
 		return false
 	}
-	s, base, lacks := b.w.stores[i], "", next.Pieces
+	base, lacks := "", next.Pieces
+	if next == b.begun {
+		lacks -= b.received
+	} else {
+		b.begun, b.received = next, 0
+	}
+	first, wanted := b.received, true // wanted belongs to the store's clock.
 	if b.held = b.held[:min(len(b.held), keptBases-1)]; len(b.held) > 0 {
 		base = b.held[0].ID
 	}
 	b.fetching = next
 	life, file := s.Life(), &swarmsim.Processors{Cores: 1}
 	b.While(uploadPatience, func() bool {
-		if lacks > 0 && (s.Life() != life || !b.Talks(s.Process)) {
-			b.fetching, lacks = nil, -1
+		if lacks > 0 && (s.Life() != life || !b.Talks(s.Process) || b.mustLeave(s)) {
+			b.fetching, b.received, lacks = nil, next.Pieces-lacks, -1
+			b.Send(s.Process, func() { wanted = false })
 		}
 		return lacks > 0
 	})
@@ -63,36 +73,37 @@ func (b *bases) download(next *build) bool {
 		b.After(took, func() {
 			if lacks--; lacks == 0 {
 				b.After(b.cores.Run(b.Now(), swarmsim.Indexing.Of(next.size)), func() {
-					b.held, b.fetching = slices.Insert(b.held, 0, next), nil
+					b.held, b.fetching, b.begun = slices.Insert(b.held, 0, next), nil, nil
 				})
 			}
 		})
 	}
-	b.Send(s.Process, func() { s.serve(b.machine, next, base, 0, receive) })
+	b.Send(s.Process, func() { s.serve(b.machine, next, base, first, &wanted, receive) })
 	return true
 }
 
-// downloadSegment is how much of a download is put on a store's link at once, so that it shares that link with the swarm.
-const downloadSegment = 4 << 20
+// segmentBytes is how much of a publisher's bytes is put on a link at once, so that it shares that link with the swarm.
+const segmentBytes = 4 << 20
 
-// serve sends a publisher a build's pieces, from the given one onwards.
-func (s *store) serve(to *machine, b *build, base string, piece int, receive func(bytes int)) {
-	if piece == b.Pieces {
+// serve sends a publisher a build's pieces, from the given one onwards, for as long as they are wanted.
+func (s *store) serve(to *machine, b *build, base string, piece int, wanted *bool, receive func(bytes int)) {
+	if piece == b.Pieces || !*wanted {
 		return
 	}
 	if !s.bytes.Holds(b.ID) {
-		s.After(time.Second, func() { s.serve(to, b, base, piece, receive) })
+		s.After(time.Second, func() { s.serve(to, b, base, piece, wanted, receive) })
 		return
 	}
 	bytes, encoded := s.bytes.Piece(b.Build, piece, base)
 	var send func(left int)
 	send = func(left int) {
-		if segment := min(left, downloadSegment); segment > 0 {
-			s.After(max(s.bytes.Transmit(segment), transferTime(int64(segment), to.rateTo(s))), func() { send(left - segment) })
+		if segment := min(left, segmentBytes); segment > 0 && *wanted {
+			queued := max(s.bytes.Transmit(segment), s.w.swarm.Cross(s.Region, to.Region, segment))
+			s.After(max(queued, transferTime(int64(segment), to.rateTo(s))), func() { send(left - segment) })
 			return
 		}
 		s.Send(to.Process, func() { receive(bytes) })
-		s.serve(to, b, base, piece+1, receive)
+		s.serve(to, b, base, piece+1, wanted, receive)
 	}
 	s.After(encoded, func() { send(bytes) })
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ const (
 // A store is the world.StoreDisk of a machine. It never drops a build.
 type store struct {
 	*machine
+	node *world.Store
 	// linkFreeAt is when the uploads so far will have crossed the store's link.
 	linkFreeAt time.Duration
 	// bases are the builds that the catalogue calls so.
@@ -34,10 +36,10 @@ type store struct {
 
 func (w *run) addStore(m *machine) {
 	s := &store{machine: m}
-	node := w.world.AddStore(m.Process, s)
+	s.node = w.world.AddStore(m.Process, s)
 	m.gained = func(*build) {
 		s.bytes.ExpectBases(s.bases)
-		s.After(syncTime, node.BuildsChanged)
+		s.After(syncTime, s.node.BuildsChanged)
 	}
 	w.stores = append(w.stores, s)
 }
@@ -62,7 +64,7 @@ func (s *store) Fetch(catalogue *api.Catalogue) {
 func (p *machine) register(b *build, bases []*build, job *world.Job, key string, then func(state.Result)) {
 	req := &api.RegisterBuildRequest{Service: b.service, Build: b.ID, SizeBytes: b.size}
 	if job != nil {
-		req.Commit, req.Attempt = job.Commit, job.Attempt
+		req.Commit, req.Attempt, req.Near = job.Commit, job.Attempt, job.Near
 	}
 	for _, base := range bases {
 		req.Bases = append(req.Bases, base.ID)
@@ -70,17 +72,48 @@ func (p *machine) register(b *build, bases []*build, job *world.Job, key string,
 	p.Order(&api.Command{Key: key, Service: b.service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}, then)
 }
 
-// upload puts a build into the first store that answers, and into the next if that one fails. It is sent as deltas against
+// bestStore returns the first store that answers and is not to be avoided, or else the first that answers, or nil.
+func (p *machine) bestStore() (best *store) {
+	for _, s := range p.w.stores {
+		if !p.Talks(s.Process) {
+			continue
+		}
+		if !slices.Contains(p.avoid, s.Name) {
+			return s
+		}
+		best = cmp.Or(best, s)
+	}
+	return best
+}
+
+// mustLeave reports whether a publisher has been told to avoid a store, and has a better one. It also asks the leader again.
+func (p *machine) mustLeave(s *store) bool {
+	p.AskForStoresToAvoid(func(stores []string) { p.avoid = stores })
+	return slices.Contains(p.avoid, s.Name) && p.bestStore() != s
+}
+
+// setReceiving tells the leader whether a build is being uploaded to the store.
+func (s *store) setReceiving(build string, receiving bool) {
+	s.node.Receiving = slices.DeleteFunc(slices.Clone(s.node.Receiving), func(other string) bool { return other == build })
+	if receiving {
+		s.node.Receiving = append(s.node.Receiving, build)
+	}
+	s.node.BuildsChanged()
+}
+
+// upload puts a build into the best store, and into the next if that one fails or is slow. It is sent as deltas against
 // base, unless that is nil or the store lacks it.
 func (p *machine) upload(b, base *build, then func()) {
 	var u *upload
 	done := false
 	try := func() bool {
+		if !done && u != nil && p.mustLeave(u.to) {
+			u.hangUp()
+		}
 		if done || u != nil && u.alive() {
 			return !done
 		}
-		if i := slices.IndexFunc(p.w.stores, func(s *store) bool { return p.Talks(s.Process) }); i >= 0 {
-			s := p.w.stores[i]
+		if s := p.bestStore(); s != nil {
 			u = &upload{from: p, to: s, lives: [2]int{p.Life(), s.Life()}, build: b, done: func() {
 				if !done {
 					done = true
@@ -98,14 +131,16 @@ func (p *machine) upload(b, base *build, then func()) {
 // rateTo is the most bytes a second that go between a publisher and a store.
 func (p *machine) rateTo(s *store) float64 {
 	rate := min(uploadRate, p.w.Fleet.StoreMbit*1e6/8)
+	if own := cmp.Or(p.slowedMbit, p.w.Fleet.BuilderMbit); own > 0 {
+		rate = min(rate, own*1e6/8)
+	}
 	if p.Region != s.Region {
 		rate = min(rate, p.w.Fleet.Link(p.Region, s.Region).Mbit*1e6/8)
 	}
 	return rate
 }
 
-// An upload is one attempt to give a build to one store. Across regions it goes at the link's rate, but neither waits for the
-// swarm's traffic nor is counted with it.
+// An upload is one attempt to give a build to one store. Between regions it shares the link with the swarm.
 type upload struct {
 	from  *machine
 	to    *store
@@ -126,11 +161,17 @@ func (u *upload) alive() bool {
 	return !u.broken
 }
 
+func (u *upload) hangUp() {
+	u.broken = true
+	u.from.Send(u.to.Process, func() { u.to.setReceiving(u.build.ID, false) })
+}
+
 // offer asks the store which pieces it lacks, and whether it has the base.
 func (u *upload) offer(base *build) {
 	p, s, b := u.from, u.to, u.build
 	p.Send(s.Process, func() {
 		s.bytes.Put(b.Build, 0, 0)
+		s.setReceiving(b.ID, true)
 		var lacks []int
 		for piece := range b.Pieces {
 			if !s.bytes.Has(b.Build, piece) {
@@ -152,6 +193,7 @@ func (u *upload) send() {
 	p, s, b := u.from, u.to, u.build
 	rate := p.rateTo(s)
 	if len(u.unsent) == 0 && u.underWay == 0 {
+		u.hangUp()
 		u.done()
 	}
 	for len(u.unsent) > 0 && u.underWay < uploadWindow+int(2*p.w.latency(p.Region, s.Region)/uploadStep) && u.alive() {
@@ -169,15 +211,29 @@ func (u *upload) send() {
 		batch, base := u.unsent[:count], u.base
 		u.unsent, u.underWay, u.freeAt = u.unsent[count:], u.underWay+1, max(u.freeAt, p.Now())+took
 		p.After(max(u.freeAt-p.Now(), p.cores.Run(p.Now(), work)), func() {
-			p.Send(s.Process, func() { u.receive(batch, base, bytes) })
+			u.cross(bytes, func() { p.Send(s.Process, func() { u.receive(batch, base, bytes) }) })
 		})
 	}
+}
+
+// cross calls then once so many bytes have left the publisher's region, if they must.
+func (u *upload) cross(bytes int, then func()) {
+	p, segment := u.from, min(bytes, segmentBytes)
+	if segment == 0 || p.Region == u.to.Region {
+		then()
+		return
+	}
+	p.After(p.w.swarm.Cross(p.Region, u.to.Region, segment), func() { u.cross(bytes-segment, then) })
 }
 
 // receive stores a batch, and tells the sender.
 func (u *upload) receive(batch []int, base string, bytes int) {
 	s, b := u.to, u.build
-	s.linkFreeAt = max(s.linkFreeAt, s.Now()) + transferTime(int64(bytes), s.w.Fleet.StoreMbit*1e6/8)
+	if s.w.Fleet.BuilderMbit > 0 {
+		s.linkFreeAt = s.Now() + s.bytes.Take(bytes)
+	} else {
+		s.linkFreeAt = max(s.linkFreeAt, s.Now()) + transferTime(int64(bytes), s.w.Fleet.StoreMbit*1e6/8)
+	}
 	s.After(max(s.linkFreeAt-s.Now(), s.bytes.Accept(b.Build, base, len(batch), bytes)), func() {
 		for _, piece := range batch {
 			s.bytes.Put(b.Build, piece, piece+1)

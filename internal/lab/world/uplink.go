@@ -132,6 +132,8 @@ type StoreDisk interface {
 type Store struct {
 	*follower
 	disk StoreDisk
+	// Receiving has the builds that are being uploaded to the store. Call BuildsChanged after replacing it.
+	Receiving []string
 }
 
 // AddStore makes a process a store. It must have been enrolled.
@@ -154,6 +156,6 @@ func (w *World) AddStore(p *Process, disk StoreDisk) *Store {
 // BuildsChanged has the store send its inventory.
 func (s *Store) BuildsChanged() {
 	for _, u := range s.uplinks {
-		u.sendToLeader(&api.ToLeader{Inventory: &api.Inventory{Builds: slices.Clone(s.disk.Whole())}})
+		u.sendToLeader(&api.ToLeader{Inventory: &api.Inventory{Builds: slices.Clone(s.disk.Whole()), Receiving: s.Receiving}})
 	}
 }

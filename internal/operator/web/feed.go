@@ -127,7 +127,8 @@ func (f *feed) publish(ctx context.Context, service string, statuses <-chan rece
 		plain := status.event("one")
 		if service == "" {
 			problems, _ := json.Marshal(diagnosis.Diagnose(survey, status.GetServices())) // It has only strings and booleans.
-			plain = fmt.Appendf(status.event("all"), "event: problems\ndata: %s\n\n", problems)
+			controllers, _ := json.Marshal(survey.Summaries())
+			plain = fmt.Appendf(status.event("all"), "event: problems\ndata: %s\n\nevent: controllers\ndata: %s\n\n", problems, controllers)
 		}
 		var deflated bytes.Buffer
 		compressor.Reset(&deflated)

@@ -43,6 +43,7 @@ func mountCalls(mux *http.ServeMux) {
 	mux.Handle("POST /api/Approve", order((*client.Client).Approve))
 	mux.Handle("POST /api/ChangeNode", order(changeCount))
 	mux.Handle("POST /api/Freeze", order((*client.Client).Freeze))
+	mux.Handle("POST /api/HandOver", order((*client.Client).HandOver))
 	mux.Handle("POST /api/LiftBar", order((*client.Client).LiftBar))
 	mux.Handle("POST /api/Rollback", order((*client.Client).Rollback))
 	mux.Handle("POST /api/Steer", order((*client.Client).Steer))

@@ -20,7 +20,7 @@ const maxRollouts = 30, maxHosts = 100, maxShipped = 2000;
 const noDetail = {history: [], commits: [], times: [], barred: [], unread: true};
 const state = {
   service: null, rollout: '', // from the address; no rollout means the latest
-  services: null, problems: [], status: null, detail: noDetail, shipped: [],
+  services: null, problems: [], controllers: [], status: null, detail: noDetail, shipped: [],
   currentAt: performance.now(), // when what is shown was last known to be current
   reachable: true, // whether the process that serves this page answers
   clock: null, // the fleet's clock, and the value of performance.now() when it was read
@@ -66,7 +66,7 @@ function page(moment) {
     return [problems.length > 0 && attention([], problems),
       h('p.empty', 'This fleet has no service that you may view. Describe one with ', h('code', 'fleetwave init'), '.')];
   }
-  if (services && !state.service) return overview(services, problems);
+  if (services && !state.service) return overview(services, problems, state.controllers);
   const rollout = [status?.rollout, detail.rollout].find(r => r && (!state.rollout || r.id === state.rollout));
   if (!status || state.rollout && !rollout) {
     const why = detail.error ?? (isStale() ? 'This cannot be shown until the fleet answers.' : 'Loading…');
@@ -97,7 +97,7 @@ function navigate() {
 let stopWatching = () => {};
 function watchWhileVisible() {
   stopWatching();
-  if (!document.hidden) stopWatching = watch(state.service, {all: seeAll, problems: seeProblems, one: seeOne}, reachable => { state.reachable = reachable; });
+  if (!document.hidden) stopWatching = watch(state.service, {all: seeAll, problems: seeProblems, controllers: seeControllers, one: seeOne}, reachable => { state.reachable = reachable; });
 }
 
 function seeAll({services, ageMs}) {
@@ -109,6 +109,11 @@ function seeAll({services, ageMs}) {
 
 function seeProblems(problems) {
   state.problems = problems ?? [];
+  render();
+}
+
+function seeControllers(controllers) {
+  state.controllers = controllers ?? [];
   render();
 }
 

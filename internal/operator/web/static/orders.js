@@ -30,7 +30,7 @@ const whoGoesBack = ({hostCount, stages, canaries}) => `All ${count(hostCount, '
 
 const freezes = ' The service stays frozen until someone thaws it.';
 
-// Each order is about a subject, which has a service or else a host. Its role is deploy unless it says otherwise. If it changes what
+// Each order is about a subject, which has a service, a host or a controller. Its role is deploy unless it says otherwise. If it changes what
 // hosts run, its outcome completes its label. Its request names the state that the page showed, and is refused in any other.
 const orders = {
   pause: {
@@ -95,6 +95,10 @@ const orders = {
     label: 'Include', method: 'ChangeNode', role: 'ROLE_ADMIN', request: changeNode('ACTION_INCLUDE'), outcome: ({host}) => host,
     explain: ({host}) => [`Rollouts that start from now on count ${host} again.`],
   },
+  handOver: {
+    label: 'Hand over to', method: 'HandOver', role: 'ROLE_ADMIN', request: ({controller}) => ({to: controller}), outcome: ({controller}) => controller,
+    explain: ({controller}) => [`The leader makes way for ${controller}. Rollouts and orders wait for the few seconds of an election, and programs keep running.`],
+  },
   unbar: {
     label: 'Lift the bar', method: 'LiftBar', role: 'ROLE_ADMIN', request: ({service, build, bar}) => ({service, build, bar: bar || undefined}),
     explain: bar => [['Build ', build(bar.build), ' may be rolled out again. Say what was at fault, if the build was not.']],
@@ -130,7 +134,7 @@ const unattended = new Set();
 
 export function askForReason(button) {
   const order = orders[button.dataset.order], subject = JSON.parse(button.dataset.subject);
-  const name = `${order.label}${order.method === 'LiftBar' || order.method === 'Approve' ? ' for' : ''} ${subject.service ?? subject.host}`;
+  const name = `${order.label}${order.method === 'LiftBar' || order.method === 'Approve' ? ' for' : ''} ${subject.service ?? subject.controller ?? subject.host}`;
   pending = {name, method: order.method, request: {key: crypto.randomUUID(), ...order.request(subject)}};
   show($('confirm-title'), `${name}?`);
   show($('confirm-text'), order.explain(subject).map(paragraph => h('p', paragraph)));

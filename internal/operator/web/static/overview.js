@@ -2,6 +2,7 @@
 
 import {h, badge, bar, table} from './dom.js';
 import {clock, count, number, sentence} from './format.js';
+import {orderButton} from './orders.js';
 import {commitLink, link} from './place.js';
 import {holdsUp, problemList, serviceState} from './problems.js';
 import {rolloutState} from './rollouts.js';
@@ -27,7 +28,14 @@ function runs(s) {
     behind > 0 && h('span.quiet', ` as far as ${s.stages[behind - 1].name}`)];
 }
 
-export function overview(services, problems) {
+const controllerState = c => c.fault ? ['warn', sentence(c.fault)] : c.leads ? ['good', 'Leads'] : ['idle', 'Follows'];
+
+const controllerTable = controllers => h('section.card', {id: 'controllers'}, h('h2', 'Controllers'),
+  table(['Name', 'Region', 'State', 'Order'], controllers.map(c => [
+    h('b', c.name), c.region, badge(controllerState(c)), !c.leads && !c.fault && orderButton('handOver', {controller: c.name}),
+  ])));
+
+export function overview(services, problems, controllers) {
   const rolling = services.filter(s => s.rollout && !s.rollout.ending).length;
   return [
     attention(services, problems),
@@ -43,5 +51,6 @@ export function overview(services, problems) {
         s.rollout && h('span.quiet', `${clock(s.rollout.accepted)}, ${rolloutState(s.rollout)[1].toLowerCase()}`),
         h('span.quiet', s.waitingFor && holdsUp(problems, s.service) ? 'See above' : sentence(s.waitingFor)),
       ]))),
+    controllers.length > 0 && controllerTable(controllers),
   ];
 }
