@@ -26,6 +26,7 @@ func chaosCommand() *cobra.Command {
 	controllers := c.Flags().Int("controllers", 3, "how many controllers, spread over the regions")
 	var options chaos.Options
 	c.Flags().StringSliceVar(&options.Tasks, "chores", nil, "maintenance tasks to perform meanwhile: all, or some of "+strings.Join(chaos.TaskNames(), ","))
+	c.Flags().BoolVar(&options.SlowServers, "slow-servers", false, "add a third store, and often slow the disks and links of controllers and stores")
 	c.Flags().BoolVar(&options.SlowShippers, "slow-shippers", false, "make the shippers read their programs slowly, and kill some meanwhile")
 	c.Flags().BoolVar(&options.Outages, "outages", false, "add outages of what programs and builds depend on, and kill programs")
 	c.Flags().BoolVar(&options.Settings, "settings", false, "change settings and secrets, some for the worse; hold them, freeze, and lift bars")
@@ -36,7 +37,7 @@ func chaosCommand() *cobra.Command {
 	mixed := c.Flags().Bool("mixed", false, "short for --outages --settings --untidy-git --canaries --stages")
 	ordinary := c.Flags().Bool("day", false, "instead, play the seed's ordinary day, and hold it against what operators were told")
 	upgrade := c.Flags().String("upgrade-to", "", "the `binary` that the upgrade task installs (default: the one under test)")
-	for _, other := range []string{"minutes", "chores", "slow-shippers", "outages", "settings", "untidy-git", "canaries", "stages", "mixed"} {
+	for _, other := range []string{"minutes", "chores", "slow-servers", "slow-shippers", "outages", "settings", "untidy-git", "canaries", "stages", "mixed"} {
 		c.MarkFlagsMutuallyExclusive("day", other)
 	}
 	c.RunE = func(*cobra.Command, []string) error {
@@ -45,6 +46,9 @@ func chaosCommand() *cobra.Command {
 		}
 		options.Length = time.Duration(*minutes * float64(time.Minute))
 		s, err := chaos.Scenario(*seed, *hosts, *controllers)
+		if err == nil && options.SlowServers {
+			err = chaos.AddStores(s)
+		}
 		if err == nil && *canaries {
 			err = chaos.AddCanaries(s)
 		}

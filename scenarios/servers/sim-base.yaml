@@ -1,5 +1,5 @@
 # Twenty minutes of sound commits at Corvane's peak rate, on 300 hosts, with three stores.
-name: sim-base-3
+name: sim-base
 seed: 50811
 fleet:
   regions:
@@ -20,7 +20,6 @@ fleet:
   stores: [us-east, eu-west, us-west]
   store_mbit: 25000
   builders: 24
-  builder_mbit: 25000
 services:
   - name: search
     size_mb: 10000

@@ -1,5 +1,5 @@
 # The builders' store, one of three, has a link of 1 Gbit/s in place of 25.
-name: sim-slow-store-3
+name: sim-store-slow-link
 seed: 50811
 fleet:
   regions:
@@ -20,7 +20,6 @@ fleet:
   stores: [us-east, eu-west, us-west]
   store_mbit: 25000
   builders: 24
-  builder_mbit: 25000
 services:
   - name: search
     size_mb: 10000

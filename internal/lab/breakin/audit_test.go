@@ -96,6 +96,7 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 	recorded("ChangeController", "admin +added controller", "controllers", "add", "new=r=127.0.0.1:1",
 		"--from", f.IdentityDir(f.Of(controller)[0].Name), "--dir", filepath.Join(dir, "new"))
 	recorded("SetRecoveryKey", "admin +set the recovery key", "keys", "recovery", filepath.Join(dir, "recovery.key"))
+	recorded("HandOver", "admin +told the leader to hand over", "controllers", "hand-over")
 	recorded("RotateKeys", "admin +rotated", "keys", "rotate")
 
 	others := map[string]string{

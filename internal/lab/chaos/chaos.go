@@ -59,6 +59,8 @@ type Options struct {
 	SlowShippers bool
 	// Outages adds outages of every kind, and killed programs.
 	Outages bool
+	// SlowServers often slows the disks and links of controllers and stores, for long enough that work moves elsewhere.
+	SlowServers bool
 	// Settings has operators change settings and secrets, for better or worse, hold such changes, freeze services and lift bars.
 	Settings bool
 	// UntidyGit has authors revert commits by hand, and push merge commits and with force.
@@ -112,6 +114,7 @@ func act(ctx context.Context, e *play.Experiment, options Options) error {
 	}
 
 	w := &generator{bed: bed, faults: e.Faults, outages: options.Outages, rng: bed.Scenario.Rand("weather"), dataLoss: make(chan struct{}, 1)}
+	w.slowServers = options.SlowServers
 	if len(options.Tasks) > 0 {
 		w.joins = maxJoins // A record may void the token that a new host has.
 	}

@@ -31,6 +31,7 @@ const (
 
 var tasks = map[string]func(*maintainer, context.Context) error{
 	"controllers": (*maintainer).changeControllers,
+	"hand-over":   (*maintainer).handOver,
 	"overrule":    (*maintainer).overrule,
 	"refound":     (*maintainer).refound,
 	"restore":     (*maintainer).restore,

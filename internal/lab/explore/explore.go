@@ -161,7 +161,11 @@ func (w *run) startFleet(size fleetSize, define func() error) {
 		w.addRelay(node(api.Role_ROLE_RELAY, i, i))
 	}
 	var members []*api.Node
-	for i := range 2 {
+	stores := 2
+	if w.has[SlowServers] {
+		stores++
+	}
+	for i := range stores {
 		members = append(members, node(api.Role_ROLE_STORE, i, i))
 		w.addStore(members[i])
 	}

@@ -25,10 +25,12 @@ const (
 	UntidyGit Feature = "untidy-git"
 	// GoingBack has operators name a release to go back to and, with Settings, roll the secret back.
 	GoingBack Feature = "going-back"
+	// SlowServers adds a third store, slows stores and leaders down, and has operators move the lead. A run has it only if it is asked for.
+	SlowServers Feature = "slow-servers"
 )
 
 // Features lists them all. A seed draws each by itself, so any range of seeds mixes them in every way.
-var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack}
+var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers}
 
 // A Mix overrides a seed's draw of some features. The zero Mix overrides none.
 type Mix map[Feature]bool
@@ -59,7 +61,11 @@ func (m Mix) String() string {
 // drawFeatures gives GoingBack to the odd seeds. To draw it would change what a recorded seed plays even without it.
 func (w *run) drawFeatures(seed uint64, mix Mix) {
 	for _, f := range Features {
-		if w.has[f] = seed%2 == 1; f != GoingBack {
+		switch f {
+		case GoingBack:
+			w.has[f] = seed%2 == 1
+		case SlowServers:
+		default:
 			w.has[f] = w.chance(0.5)
 		}
 		if chosen, ok := mix[f]; ok {

@@ -134,6 +134,8 @@ type store struct {
 	builds []string
 	// copied is what the other store had when this one last caught up with it.
 	copied []string
+	// slowdowns counts the faults that keep it from copying.
+	slowdowns int
 }
 
 func (w *run) addStore(n *api.Node) {
@@ -142,7 +144,7 @@ func (w *run) addStore(n *api.Node) {
 	w.stores = append(w.stores, s)
 	w.every(700*ms, func() {
 		for _, other := range w.stores {
-			if other != s && s.Talks(other.Process) && !slices.Equal(other.builds, s.copied) {
+			if other != s && s.slowdowns == 0 && s.Talks(other.Process) && !slices.Equal(other.builds, s.copied) {
 				s.copied = other.builds
 				s.add(other.builds...)
 			}

@@ -51,6 +51,8 @@ type run struct {
 	activeFaults int
 	// calmSince is when a fault was last undone.
 	calmSince time.Duration
+	// diskLag is what a slow disk adds to each of a controller's entries.
+	diskLag map[*world.Process]time.Duration
 	// onSuccessProposed is set by a fault that waits for that moment.
 	onSuccessProposed func(*world.Term)
 
@@ -114,7 +116,7 @@ func (w *run) newProcess(n *api.Node) *world.Process {
 	return p
 }
 
-func (w *run) Delay(_ *world.Process, op world.Operation) time.Duration {
+func (w *run) Delay(p *world.Process, op world.Operation) time.Duration {
 	switch op {
 	case world.Election:
 		takes := time.Second
@@ -122,6 +124,8 @@ func (w *run) Delay(_ *world.Process, op world.Operation) time.Duration {
 			takes += tendEvery
 		}
 		return takes
+	case world.Commit:
+		return w.diskLag[p] + w.between(delays[op].least, delays[op].most)
 	case world.Launch:
 		return w.between(10*ms, pick(w, w.pace.launch))
 	}

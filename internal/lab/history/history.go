@@ -245,6 +245,7 @@ const (
 	Promote  = "promote" // It gets its vote.
 	Remove   = "remove"
 	Replace  = "replace" // The first node is promoted, and then the second is removed.
+	HandOver = "hand-over"
 	Rotate   = "rotate"
 	Retire   = "retire" // The former keys. Its nodes are the thieves who had them.
 	Exclude  = "exclude"

@@ -117,7 +117,8 @@ func TestDraws(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	files, _ := filepath.Glob("../../../scenarios/*.yaml")
-	for _, file := range files {
+	inFolders, _ := filepath.Glob("../../../scenarios/servers/*.yaml")
+	for _, file := range append(files, inFolders...) {
 		if _, err := Load(file); err != nil {
 			f.Error(err)
 		}

@@ -307,6 +307,7 @@ func (w *run) setRates(p *machine) {
 			disk = a.Spec.MBPerS
 		}
 	}
+	p.mbit = mbit
 	p.bytes.SetRate(mbit)
 	p.bytes.SetDiskRate(disk)
 	if h := p.host; h != nil {

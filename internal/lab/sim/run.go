@@ -70,6 +70,10 @@ type machine struct {
 	// Only a host or a store has bytes, which is its part in the swarm, and gained, which hears of a build that is whole.
 	bytes  *swarmsim.Machine
 	gained func(*build)
+	// mbit is the rate of a host's or a store's link, once a fault has changed it.
+	mbit float64
+	// avoid names the stores that the leader last told a publisher to try last.
+	avoid []string
 	// cores are those of a builder or an operator.
 	cores swarmsim.Processors
 	// host is nil unless the machine is one.

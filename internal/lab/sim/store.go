@@ -64,7 +64,7 @@ func (s *store) Fetch(catalogue *api.Catalogue) {
 func (p *machine) register(b *build, bases []*build, job *world.Job, key string, then func(state.Result)) {
 	req := &api.RegisterBuildRequest{Service: b.service, Build: b.ID, SizeBytes: b.size}
 	if job != nil {
-		req.Commit, req.Attempt, req.Near = job.Commit, job.Attempt, job.Near
+		req.Commit, req.Attempt = job.Commit, job.Attempt
 	}
 	for _, base := range bases {
 		req.Bases = append(req.Bases, base.ID)
@@ -131,9 +131,6 @@ func (p *machine) upload(b, base *build, then func()) {
 // rateTo is the most bytes a second that go between a publisher and a store.
 func (p *machine) rateTo(s *store) float64 {
 	rate := min(uploadRate, p.w.Fleet.StoreMbit*1e6/8)
-	if own := cmp.Or(p.slowedMbit, p.w.Fleet.BuilderMbit); own > 0 {
-		rate = min(rate, own*1e6/8)
-	}
 	if p.Region != s.Region {
 		rate = min(rate, p.w.Fleet.Link(p.Region, s.Region).Mbit*1e6/8)
 	}
@@ -229,11 +226,7 @@ func (u *upload) cross(bytes int, then func()) {
 // receive stores a batch, and tells the sender.
 func (u *upload) receive(batch []int, base string, bytes int) {
 	s, b := u.to, u.build
-	if s.w.Fleet.BuilderMbit > 0 {
-		s.linkFreeAt = s.Now() + s.bytes.Take(bytes)
-	} else {
-		s.linkFreeAt = max(s.linkFreeAt, s.Now()) + transferTime(int64(bytes), s.w.Fleet.StoreMbit*1e6/8)
-	}
+	s.linkFreeAt = max(s.linkFreeAt, s.Now()) + transferTime(int64(bytes), cmp.Or(s.mbit, s.w.Fleet.StoreMbit)*1e6/8)
 	s.After(max(s.linkFreeAt-s.Now(), s.bytes.Accept(b.Build, base, len(batch), bytes)), func() {
 		for _, piece := range batch {
 			s.bytes.Put(b.Build, piece, piece+1)

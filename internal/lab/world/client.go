@@ -110,3 +110,11 @@ func (t *Term) Status(service string) *api.ServiceStatus {
 func (t *Term) Where(commit string) (*api.GetCommitResponse, error) {
 	return t.driver.Leader.WhereInAll(t.stamp(), t.state.Services(), commit)
 }
+
+// AskForStoresToAvoid finds out which stores publishers should try last.
+func (p *Process) AskForStoresToAvoid(then func(stores []string)) {
+	p.call(func(t *Term, reply func(func())) {
+		stores := t.driver.Leader.StoresToAvoid()
+		reply(func() { then(stores) })
+	}, func() {})
+}

@@ -109,6 +109,17 @@ func (f *Fleet) Arrange(service string, hosts []*Machine) {
 // Cut stops or restores what one region sends to another.
 func (f *Fleet) Cut(from, to string, cut bool) { f.wanWire(from, to).cut, f.everCut = cut, true }
 
+// Cross queues bytes that are not the swarm's on the link between two regions, and returns how long it is until they have left.
+// Both regions must have a store.
+func (f *Fleet) Cross(from, to string, bytes int) time.Duration {
+	w := f.wan[[2]string{from, to}]
+	if w == nil {
+		return 0
+	}
+	_, left := w.carry(w.clock.now, bytes)
+	return left
+}
+
 // WANBytes is all that has passed between regions.
 func (f *Fleet) WANBytes() (sum int64) {
 	for _, w := range f.wan {
