@@ -59,6 +59,9 @@ func CatalogueEntries(services ...*Service) (needed, rest []*api.CatalogueEntry)
 			if !wanted[b.Id] {
 				prefetch := track.NewPrefetch(b.Id, b.SizeBytes, svc.StoreBase(b.Id))
 				prefetch.Stored = len(b.Stores) > 0
+				if !contender {
+					prefetch.Priority = api.Stage_PRIORITY_SPARE
+				}
 				rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: prefetch, Contender: contender, Held: branch.IsStored(b)})
 			}
 		}

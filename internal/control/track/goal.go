@@ -49,9 +49,10 @@ func (tr *Track) assignments() []*api.Assignment {
 // prefetches lists the builds that every member should fetch, most urgent first. The base of each is the build that hosts
 // will hold just before it.
 func (tr *Track) prefetches() (prefetches []*api.Stage) {
+	priority := api.Stage_PRIORITY_UNSPECIFIED
 	add := func(build string, size int64, base *api.Release) {
 		if build != "" && !slices.ContainsFunc(prefetches, func(s *api.Stage) bool { return s.Build == build }) {
-			prefetches = append(prefetches, NewPrefetch(build, size, base.GetBuild()))
+			prefetches = append(prefetches, fleet.WithPriority(NewPrefetch(build, size, base.GetBuild()), priority))
 		}
 	}
 	candidate, stable, next := tr.Running().GetRelease(), tr.Stable(), tr.NextBuild()
@@ -60,6 +61,7 @@ func (tr *Track) prefetches() (prefetches []*api.Stage) {
 	}
 	add(candidate.GetBuild(), candidate.GetSizeBytes(), stable)
 	add(stable.GetBuild(), stable.GetSizeBytes(), tr.fallback())
+	priority = api.Stage_PRIORITY_NEXT
 	add(next.GetId(), next.GetSizeBytes(), cmp.Or(candidate, stable))
 	// Every member keeps the builds that are on their way through the stages, so that none crosses a link a second time.
 	var before *api.Release
