@@ -41,8 +41,8 @@ const (
 	maxMerged, maxMergedInFull = fleet.MaxMerged, 50
 
 	headsPrefix = "refs/heads/"
-	// submoduleMode is the mode of a submodule in git's trees.
-	submoduleMode = "160000"
+	// These are modes in git's trees and diffs.
+	submoduleMode, symlinkMode, absentMode = "160000", "120000", "000000"
 )
 
 // A mirror is a bare copy of the branches of one repository that services follow. Checkouts borrow its objects. The remote's address is
@@ -580,25 +580,29 @@ func (m *mirror) changedFiles(ctx context.Context, paths []string, from, to stri
 	changes, err := m.changes(ctx, from, to)
 	covered := fleet.ParsePaths(paths)
 	for _, c := range changes {
-		if covered.Covers(c.path) || (c.submodule && covered.CoversSubmodule(c.path)) {
-			files = append(files, c.path)
+		if covers(covered, c.before) || covers(covered, c.after) {
+			files = append(files, c.after.path)
 		}
 	}
 	return files, err
 }
 
-// A fileChange is a path at which two commits differ. Submodule is set if either has one there.
-type fileChange struct {
-	path      string
-	submodule bool
+func covers(paths fleet.Paths, e indexEntry) bool {
+	return paths.Covers(e.path) || e.mode == submoduleMode && paths.CoversSubmodule(e.path)
 }
+
+// A fileChange is what two commits have at a path where they differ.
+type fileChange struct{ before, after indexEntry }
 
 func (m *mirror) changes(ctx context.Context, from, to string) (changes []fileChange, err error) {
 	out, err := m.gitOnce(ctx, "diff-tree", "-r", "-z", "--raw", "--ignore-submodules=none", from, to, "--")
 	fields := strings.Split(out, "\x00")
 	for i := 1; i < len(fields); i += 2 {
-		modes := fields[i-1] // It begins with the file's two modes, as in ":100644 160000 ".
-		changes = append(changes, fileChange{fields[i], strings.HasPrefix(modes, ":"+submoduleMode) || strings.Contains(modes, " "+submoduleMode+" ")})
+		words, path := strings.Fields(strings.TrimPrefix(fields[i-1], ":")), fields[i] // Two modes come first, and then two objects.
+		if len(words) < 4 {
+			return nil, fmt.Errorf("git diff-tree printed %.200q, which is not a change", fields[i-1])
+		}
+		changes = append(changes, fileChange{indexEntry{path, words[0], words[2]}, indexEntry{path, words[1], words[3]}})
 	}
 	return changes, err
 }

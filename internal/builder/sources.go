@@ -201,7 +201,7 @@ func (s *keptSources) noteMove(ctx context.Context, moving *keptTree, commit str
 			continue
 		}
 		for _, c := range changes {
-			t.changed[c.path] = t.changed[c.path] || c.submodule
+			t.changed[c.after.path] = t.changed[c.after.path] || c.before.mode == submoduleMode || c.after.mode == submoduleMode
 		}
 	}
 	changed, moving.changed = moving.changed, map[string]bool{}
