@@ -37,8 +37,10 @@ var webhookClient = &http.Client{
 func (t *term) keepNotifying() {
 	type queue struct{ service, url string }
 	var busy sync.Map
+	var notifying state.Selection
+	hasNotices := func(svc *state.Service) bool { return len(svc.Outbox)+len(svc.OutboxLeft) > 0 }
 	_ = t.await(t.ctx, func() bool {
-		for _, svc := range t.state.Services() {
+		for _, svc := range notifying.Of(t.state, hasNotices) {
 			if !t.leader.MayShow(svc) {
 				continue
 			}

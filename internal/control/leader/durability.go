@@ -36,6 +36,9 @@ type durability struct {
 	advancedAt   time.Duration // when durableIndex last rose
 	// behindSince is when durableIndex last rose, or last covered the whole log.
 	behindSince time.Duration
+
+	// unsettled has the services for which mayNeedTicks holds, and queueing those with commits that have yet to ship.
+	unsettled, queueing state.Selection
 }
 
 // Durable says that the log up to index is durable.
@@ -153,7 +156,11 @@ func (d *durability) tickEvery() time.Duration {
 	if recorded < min(d.State.DecidedIndex(), d.durableIndex) {
 		every = storelessTick
 	}
-	for _, svc := range d.State.Services() {
+	storeless := !d.Stores.AnyStoreConnected()
+	if storeless && !d.stuck() && len(d.queueing.Of(d.State, func(svc *state.Service) bool { return len(svc.Queue()) > 0 })) > 0 {
+		every = storelessTick
+	}
+	for _, svc := range d.unsettled.Of(d.State, d.mayNeedTicks) {
 		if recorded < svc.AcceptedIndex && d.knowsEveryRollout(svc) {
 			return 0
 		}
@@ -161,8 +168,7 @@ func (d *durability) tickEvery() time.Duration {
 			slack := fleet.Millis(r.Policy.DeadlineMs) - fleet.TimeAllowed(r.Policy)
 			every = min(every, slack/ticksPerSlack)
 		}
-		storeless := (svc.Running() != nil || len(svc.Queue()) > 0) && !d.Stores.AnyStoreConnected()
-		if (storeless || len(svc.ProvisionalEndings) > 0) && !d.stuck() {
+		if (storeless && svc.Running() != nil || len(svc.ProvisionalEndings) > 0) && !d.stuck() {
 			every = min(every, storelessTick)
 		}
 		// Keep the last entry recent enough for Inevitable and mayPublish. The ending may be that of a rollout which was overtaken.
@@ -172,4 +178,11 @@ func (d *durability) tickEvery() time.Duration {
 		}
 	}
 	return every
+}
+
+// mayNeedTicks is false for a service that has no rollout under way, and of which the log and the hosts have been told everything.
+func (d *durability) mayNeedTicks(svc *state.Service) bool {
+	underWay := svc.Running() != nil || len(svc.ProvisionalEndings) > 0
+	unrecorded := svc.AcceptedIndex > d.State.DurableIndex() || svc.EndedIndex > d.durableIndex
+	return underWay || unrecorded || !d.service(svc.Name()).goalPublished(svc)
 }

@@ -72,6 +72,7 @@ type schedule struct {
 	due []time.Duration
 	// members adds up the services' hosts.
 	members uint64
+	backlog backlog
 	// These are as of the last step.
 	fleet  fleetConditions
 	log    logConditions
@@ -88,8 +89,16 @@ func (c *schedule) ask(service string, at time.Duration) {
 
 func (t *term) wake(service string) { t.WakeAt(service, 0) }
 
-// step examines the services that are due.
+// step examines the services that are due, and passes on the proposals that need not wait.
 func (c *schedule) step(out *Effects) {
+	c.backlog.forgetResolved()
+	before := len(out.Proposals)
+	c.examineDue(out)
+	released := c.backlog.release(out.Proposals[before:], func(p *Proposal) bool { return c.services[p.Command.Service].mustNotWait(p) })
+	out.Proposals = append(out.Proposals[:before], released...)
+}
+
+func (c *schedule) examineDue(out *Effects) {
 	c.wakeForRecords()
 	c.wakeForConditions()
 	c.Reports.DoPostponed(func(service string) bool {

@@ -6,7 +6,7 @@ var Bugs = []Bug{
 		Name: "deadline-restarts", Promise: "P1", What: "each new leader starts the deadline afresh",
 		Edits: []Edit{{
 			"internal/control/rollout/progress.go", "if p.Now() >= track.GiveUpAt(p.Rollout) &&",
-			"if p.Now() >= max(track.GiveUpAt(p.Rollout), p.began+fleet.TimeAllowed(p.Policy)) &&",
+			"if p.Now() >= max(track.GiveUpAt(p.Rollout), p.Began+fleet.TimeAllowed(p.Policy)) &&",
 		}},
 		Check: scenario("wrong-clocks"),
 	},
