@@ -105,6 +105,9 @@ func FillDefaults(s *api.Service) {
 	for _, c := range s.Policy.Comparisons {
 		orDefault(&c.IntervalMs, min(max(s.Policy.BakeMs/4, 1000), 30_000))
 	}
+	if s.Source == nil && s.Policy.Canary.GetShare() != nil {
+		s.Policy.Canary = nil // There are no commits to try, so every host stays in the count.
+	}
 	if canary := s.Policy.Canary; canary != nil {
 		orDefault(&canary.GroupSize, 2)
 	}
@@ -240,7 +243,9 @@ func CheckService(s *api.Service) error {
 	need(p.GetEveryMs() == 0 || s.GetSource() != nil, "rollout.every spaces the rollouts of merged commits, so it needs a source")
 	if canary := p.GetCanary(); canary != nil {
 		need(s.GetSource() != nil, "rollout.canary tries merged commits, so it needs a source")
-		need(len(canary.GetHosts().GetLabels()) > 0, "rollout.canary.hosts is missing: give a label that only the canaries have")
+		need(len(canary.GetHosts().GetLabels()) > 0 || canary.Share != nil,
+			"rollout.canary chooses no hosts: give a share, such as 10%%, or under hosts a label that only the canaries have")
+		need(canary.Share == nil || validAmount(canary.Share, 50), "rollout.canary.share must be a number of hosts, or a share up to 50%%")
 		need(canary.GroupSize <= maxCanaryGroupSize, "rollout.canary.group_size may be %d at most", maxCanaryGroupSize)
 	}
 

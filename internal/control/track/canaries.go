@@ -27,7 +27,18 @@ func (tr *Track) canaryPrefetch(build string, interim []string) *api.Stage {
 // Canaries returns the members that the service file makes canaries, except those that an operator has excluded.
 func (tr *Track) Canaries() *roaring.Bitmap {
 	tr.Members()
-	return roaring.AndNot(tr.canaries, tr.registry.Excluded())
+	return tr.canaries.Clone()
+}
+
+// choosesCanariesFrom is the version of the state from which a file may give a share of canaries. An older leader would make every host one.
+const choosesCanariesFrom = 4
+
+// CheckCanaryShare refuses a file that some controller would misread.
+func CheckCanaryShare(spec *api.Service, version uint32) error {
+	if spec.Policy.GetCanary().GetShare() != nil && version < choosesCanariesFrom {
+		return rejection.Conflictf("rollout.canary.share needs every controller to be upgraded first: until then, choose canaries by their labels")
+	}
+	return nil
 }
 
 // outOfCountAsCanaries returns the canaries, and the former canaries that have yet to leave their groups.

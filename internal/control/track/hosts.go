@@ -10,18 +10,32 @@ import (
 
 // Members returns the hosts that a service selects. The caller must not change the set.
 func (tr *Track) Members() *roaring.Bitmap {
+	mustChoose := false
 	for _, n := range tr.nodesNewTo() {
 		if n.Role == api.Role_ROLE_HOST {
-			member, canary := !n.Retired && fleet.Selects(tr.Spec.Hosts, n), tr.Spec.Policy.GetCanary()
+			member := !n.Retired && fleet.Selects(tr.Spec.Hosts, n)
 			members.Mark(tr.members, n.Number, member)
 			for stage, hosts := range tr.selected {
 				members.Mark(hosts, n.Number, member && fleet.StageOf(tr.Spec.Stages, n) == stage)
 			}
-			members.Mark(tr.canaries, n.Number, member && canary != nil && fleet.Selects(canary.Hosts, n))
+			mayBeCanary := member && fleet.MayBeCanary(tr.Spec, n)
+			mustChoose = mustChoose || mayBeCanary || tr.mayBeCanaries.Contains(n.Number)
+			members.Mark(tr.mayBeCanaries, n.Number, mayBeCanary)
 		}
+	}
+	if mustChoose {
+		tr.chooseCanaries()
 	}
 	tr.membersVersion = tr.registry.NewestNodeVersion()
 	return tr.members
+}
+
+func (tr *Track) chooseCanaries() {
+	var regions []*roaring.Bitmap
+	for _, region := range tr.registry.Regions() {
+		regions = append(regions, roaring.And(region.Hosts, tr.mayBeCanaries))
+	}
+	tr.canaries = fleet.ChooseCanaries(tr.Spec, regions)
 }
 
 func (tr *Track) nodesNewTo() []*api.Node {
@@ -37,7 +51,7 @@ func (tr *Track) nodesNewTo() []*api.Node {
 // CopyHostsOf copies which hosts another track has found to be its own, which saves matching them all again.
 func (tr Editor) CopyHostsOf(other *Track) {
 	tr.members, tr.canaries, tr.membersVersion = other.members.Clone(), other.canaries.Clone(), other.membersVersion
-	tr.selected = nil
+	tr.mayBeCanaries, tr.selected = other.mayBeCanaries.Clone(), nil
 	for _, hosts := range other.selected {
 		tr.selected = append(tr.selected, hosts.Clone())
 	}
@@ -46,7 +60,7 @@ func (tr Editor) CopyHostsOf(other *Track) {
 // forgetMembers makes the next call of Members match every host against the service file again.
 func (tr Editor) forgetMembers() {
 	tr.members, tr.canaries, tr.membersVersion = roaring.New(), roaring.New(), 0
-	tr.selected = nil
+	tr.mayBeCanaries, tr.selected = roaring.New(), nil
 	for range tr.Spec.GetStages() {
 		tr.selected = append(tr.selected, roaring.New())
 	}

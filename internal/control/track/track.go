@@ -28,6 +28,8 @@ type Track struct {
 	// members, and the canaries among them, are up to date with the directory as of membersVersion.
 	members, canaries *roaring.Bitmap
 	membersVersion    uint64
+	// mayBeCanaries has the members from which the canaries are chosen.
+	mayBeCanaries *roaring.Bitmap
 	// selected has, for each stage, the members whose labels put them there. It is as recent as members.
 	selected []*roaring.Bitmap
 

@@ -175,8 +175,9 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		}
 		slices.Sort(p.Changes)
 	}
+	canaries := canariesAmong(next, hosts)
 	for _, h := range hosts {
-		if canary := next.Policy.Canary; h.Node.ExcludedBecause == "" && canary != nil && fleet.Selects(canary.Hosts, h.Node) {
+		if canaries.Contains(h.Node.Number) {
 			p.Canaries++
 			p.CanaryGroups = fleet.CanaryGroups(next, p.Canaries)
 		} else if h.Node.ExcludedBecause == "" {

@@ -116,9 +116,9 @@ func planStages(service *api.Service, hosts []*api.HostStatus) []stagePlan {
 		return nil
 	}
 	stages := make([]stagePlan, len(service.Stages))
+	canaries := canariesAmong(service, hosts)
 	for _, h := range hosts {
-		canary := service.Policy.Canary
-		if h.Node.ExcludedBecause == "" && (canary == nil || !fleet.Selects(canary.Hosts, h.Node)) {
+		if h.Node.ExcludedBecause == "" && !canaries.Contains(h.Node.Number) {
 			stages[fleet.StageOf(service.Stages, h.Node)].Hosts++
 		}
 	}

@@ -179,7 +179,7 @@ func deadCanaries(s *api.ServiceStatus) []Problem {
 	}
 	if s.Canaries.Hosts == 0 {
 		p.Title = "No host of " + s.Service + " is a canary"
-		p.Next = "give two hosts the labels in rollout.canary.hosts, with `fleetwave hosts label HOST --set KEY=VALUE`"
+		p.Next = "add hosts, since a share takes half of them at most, or give two the labels in rollout.canary.hosts with `fleetwave hosts label HOST --set KEY=VALUE`"
 	}
 	return []Problem{p}
 }

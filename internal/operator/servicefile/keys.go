@@ -290,7 +290,9 @@ func ignoreSilentFields(rule *api.IgnoreSilent) fields {
 
 func canaryFields(c *api.Canaries) fields {
 	return fields{
-		// Labels that choose among the service's hosts.
+		// A share such as `10%`, or a number. Fleetwave chooses that many of the hosts, in whole groups. It does nothing without a `source`.
+		"share": func(v value) { c.Share = v.amount() },
+		// Labels that choose among the service's hosts. Beside `share`, they narrow its choice.
 		"hosts": func(v value) { c.Hosts = selector(v) },
 		// How many run one build together. Default: `2`.
 		"group_size": func(v value) { c.GroupSize = v.count() },

@@ -7,6 +7,7 @@ name: "NAME"
 #   branch: main
 #   build: go build -o out/NAME .    # run by sh, in the checkout
 #   output: out                      # the file or folder that the command leaves
+#   on_culprit: revert               # later commits ship without a bad one, which is then reverted; builders must be able to push
 
 run:
   # Started in the build's folder. The program listens on 127.0.0.1:$PORT, and Fleetwave passes it the clients.
@@ -33,4 +34,9 @@ run:
 rollout:
   waves: [10, 100]     # cumulative percentages of the hosts
   bake: 10s            # how long each wave must stay healthy
+  # With a source, these hosts try each commit first, so that a bad one delays the others by minutes and not until its fix.
+  # They serve clients, and are out of the count. `fleetwave doctor` says when they are too few.
+  canary: {share: 10%}
+  # Hosts that have been silent for this long leave the count, so that a rack in repair stops no rollout.
+  ignore_silent: {after: 1m, max: 10%}
   # deadline: 45m      # a rollout that has not succeeded by then is rolled back
