@@ -75,6 +75,8 @@ type Leader struct {
 
 	// ticks carries the commands that concern no service: the term's first, and those that only record the time.
 	ticks proposalSlot
+	// reviews carries those that end exclusions.
+	reviews proposalSlot
 }
 
 // New starts a term. The replicated state must hold every entry of earlier terms.
@@ -111,6 +113,11 @@ func (l *Leader) Step(now *api.Stamp) (out Effects) {
 	}
 	l.extension.step(&out, now)
 	l.longPermits.step(&out, now)
+	if !l.reviews.inFlight && l.durability.mayDecide() {
+		if review := l.ReviewExclusions(); review != nil {
+			l.reviews.propose(&out, now, &Proposal{Command: review})
+		}
+	}
 	l.schedule.step(&out)
 	l.intent.step(&out)
 	if away := l.Stores.AbsencesToRecord(l.State, l.Now()); away != nil || l.sinceLastEntry() >= l.durability.tickEvery() {

@@ -238,8 +238,8 @@ func (s *service) decide(svc *state.Service) (d rollout.Decision) {
 		d.Command = &api.Command{Kind: &api.Command_RegroupStages{RegroupStages: &api.Done{}}}
 	}
 	// A host that is back must count again before a success, but nothing may hold up a rollback.
-	if ignore := s.rollouts.IgnoreSilent(svc); ignore != nil && (d.Command == nil || d.Command.GetSucceed() != nil) {
-		d.Command = ignore
+	if d.Command == nil || d.Command.GetSucceed() != nil {
+		d.Command = cmp.Or(s.rollouts.Recount(svc, d.Command != nil), d.Command)
 	}
 	if d.Command == nil && rollout.UnreadBranch(svc).What != "" {
 		d.Command = s.train.NoteBranchRead(svc)

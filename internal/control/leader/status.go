@@ -34,7 +34,7 @@ type StatusMark struct {
 	sourceProblem, hostShortage, gates, refusedStep        string
 	liveCanaryGroups                                       int
 	stuckSince                                             time.Duration
-	unreturned, countable                                  uint64
+	unreturned, countable, stragglers                      uint64
 	leaderIsNew                                            bool
 }
 
@@ -48,7 +48,7 @@ func (s statusReader) Mark(svc *state.Service) StatusMark {
 		sourceProblem: s.Builds.SourceProblem(s.Now(), svc), hostShortage: live.train.HostShortage(svc),
 		liveCanaryGroups: live.train.Canaries.LiveGroups(), gates: live.train.GateMark(svc), refusedStep: live.rejections.repeated(s.Now()),
 		stuckSince: s.Tracker(svc.Name()).StuckSince(svc), unreturned: s.Unreturned(svc, anyRelease).GetCardinality(), leaderIsNew: s.IsNew(),
-		countable: svc.Countable().GetCardinality(),
+		countable: svc.Countable().GetCardinality(), stragglers: live.rollouts.StragglerCount(svc),
 	}
 }
 
@@ -82,10 +82,11 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		status.LostBuild = s.Stores.LostBuild(svc)
 	}
 	if r := status.Rollout; r != nil {
-		r.CountedHosts, r.CanaryHosts, r.IgnoredHosts, r.ExcludedHosts = nil, nil, nil, nil
+		r.CountedHosts, r.CanaryHosts, r.IgnoredHosts, r.ExcludedHosts, r.HostNotes = nil, nil, nil, nil, nil
 	}
 	if e := status.Rollout.GetEnding(); e != nil {
 		e.Missing, e.Canaries, e.Ignored, e.Excluded = firstFew(e.Missing), firstFew(e.Canaries), firstFew(e.Ignored), firstFew(e.Excluded)
+		e.Slow, e.Left = firstFew(e.Slow), firstFew(e.Left)
 	}
 	s.listCommits(status, svc)
 
@@ -114,10 +115,11 @@ func anyRelease(*api.Release) bool { return true }
 
 // addWhatWaitsDoNotShow adds what is stuck or forgotten, although every counted member is healthy.
 func (s statusReader) addWhatWaitsDoNotShow(status *api.ServiceStatus, svc *state.Service) {
-	status.Departed, status.Unreturned = s.someHosts(s.Departed(svc)), s.someHosts(s.Unreturned(svc, anyRelease))
+	status.Departed, status.Unreturned = s.SomeHosts(s.Departed(svc)), s.SomeHosts(s.Unreturned(svc, anyRelease))
 	status.StuckSinceFleetMs, status.LeaderIsNew = s.Tracker(svc.Name()).StuckSince(svc).Milliseconds(), s.IsNew()
+	status.Absentees, status.Stragglers = s.Absentees(svc), s.Tracker(svc.Name()).Stragglers(svc)
 	if excluded := s.excluded(svc); !excluded.IsEmpty() {
-		status.Excluded, status.ExcludedButHealthy = s.someHosts(excluded), s.someHosts(roaring.AndNot(excluded, s.HostsOffGoal(svc)))
+		status.Excluded, status.ExcludedButHealthy = s.SomeHosts(excluded), s.SomeHosts(roaring.AndNot(excluded, s.HostsOffGoal(svc)))
 	}
 }
 
@@ -137,14 +139,6 @@ func (s statusReader) excluded(svc *state.Service) *roaring.Bitmap {
 		}
 	}
 	return excluded
-}
-
-// someHosts counts hosts and names a few. It returns nil for none.
-func (s statusReader) someHosts(hosts *roaring.Bitmap) *api.SomeHosts {
-	if hosts.IsEmpty() {
-		return nil
-	}
-	return &api.SomeHosts{Count: uint32(fleet.Count(hosts)), Names: s.SomeNames(hosts)}
 }
 
 // listCommits adds to a status the commits that are waiting, and those of them that are in trouble.
@@ -207,7 +201,7 @@ func (s statusReader) health(svc *state.Service) *api.ServiceHealth {
 		return &api.SomeHosts{Count: uint32(fleet.Count(hosts)), Names: s.SomeNames(hosts)}
 	}
 	health := &api.ServiceHealth{
-		Hosts: uint32(fleet.Count(counted)), Healthy: uint32(fleet.Count(healthy)), Returning: s.someHosts(returning),
+		Hosts: uint32(fleet.Count(counted)), Healthy: uint32(fleet.Count(healthy)), Returning: s.SomeHosts(returning),
 		Down: some(down), FallenBack: some(fallenBack), Silent: some(roaring.AndNot(counted, s.Reports.Present())),
 	}
 	health.HomeIsDataUnstated = svc.HomeIsData() && fleet.HomeOf(svc.Spec.Run) != api.Run_HOME_DATA

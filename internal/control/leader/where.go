@@ -119,8 +119,8 @@ func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	if hasIt(svc.Stable()) {
 		keeping.Or(canaries)
 	}
-	where.Returning = s.someHosts(roaring.AndNot(returning, keeping))
-	where.Unreturned = s.someHosts(roaring.AndNot(s.Unreturned(svc, hasIt), keeping))
+	where.Returning = s.SomeHosts(roaring.AndNot(returning, keeping))
+	where.Unreturned = s.SomeHosts(roaring.AndNot(s.Unreturned(svc, hasIt), keeping))
 	times := s.Times(now, svc, c)
 	where.QueueMs, where.BuildMs, where.TransferMs, where.StartMs, where.BakeMs = times.QueueMs, times.BuildMs, times.TransferMs, times.StartMs, times.BakeMs
 	return where

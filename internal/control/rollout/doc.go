@@ -1,7 +1,8 @@
 // Package rollout answers the question: what is this rollout's next step? It decides when a wave opens, whether a build is bad, and when a
 // rollout has succeeded. It judges a run on the canaries by the same signals. Each answer is a Decision: a command, or the reason to wait.
 //
-// A Term has what all of a leader's decisions share (term.go). A Tracker follows one service (tracker.go), with:
+// A Term has what all of a leader's decisions share (term.go), such as which hosts and racks are silent (presence.go) and when an
+// exclusion ends (exclusions.go). A Tracker follows one service (tracker.go), with:
 //
 //	silence.go      which silent hosts leave the count
 //	overdue.go      which hosts have missed a rollback's deadline
@@ -16,7 +17,9 @@
 //	baseline.go     what a last wave is compared with; figures.go measures that
 //	turns.go        which hosts may switch, under max_unavailable
 //	verdict.go      when to roll back, on the grounds in evidence.go and secondhost.go
-//	attestation.go  the proofs that a success needs
+//	attestation.go  the proofs that a success needs; servedbakes.go says which may be from before a reboot
+//	victims.go      which lost hosts stay in the count; leavers.go has those that left the fleet
+//	stragglers.go   which hosts are far behind; hostnotes.go puts these findings in the log
 //
 // The tests in this folder play whole terms against simulated hosts, so they also cover the packages train and leader.
 package rollout

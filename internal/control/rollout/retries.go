@@ -17,7 +17,7 @@ func Timeouts(svc *state.Service) map[string]int64 {
 		if r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
 			break
 		}
-		if cause := r.Ending.GetCause(); fleet.TimedOut(cause) || cause == api.Cause_CAUSE_STALLED {
+		if cause := r.Ending.GetCause(); fleet.TimedOut(cause) || cause == api.Cause_CAUSE_STALLED && !r.Ending.LostHosts {
 			at[r.Release.Build] = max(at[r.Release.Build], r.Ending.Ended.FleetMs)
 		}
 	}

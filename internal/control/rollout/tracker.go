@@ -77,8 +77,31 @@ func (t *Tracker) IncidentAfterVerdict(svc *state.Service) *api.Command {
 	return t.verdict.incident(t.Term, svc)
 }
 
-// IgnoreSilent returns the command that brings the hosts which the rule ignore_silent takes out of the count up to date.
-func (t *Tracker) IgnoreSilent(svc *state.Service) *api.Command { return t.silence.decide(svc) }
+// Recount returns the command that changes which hosts count, or what the running rollout notes about them. Before a success it looks
+// at once, and otherwise only now and then.
+func (t *Tracker) Recount(svc *state.Service, beforeSuccess bool) *api.Command {
+	p := t.progressOf(svc.Running())
+	if ignore := t.silence.decide(svc, p, beforeSuccess); ignore != nil || p == nil {
+		return ignore
+	}
+	return p.noteHosts(beforeSuccess)
+}
+
+// Stragglers describes the hosts that are far behind in the running rollout.
+func (t *Tracker) Stragglers(svc *state.Service) []*api.Stragglers {
+	if t.StragglerCount(svc) == 0 {
+		return nil
+	}
+	return t.progress.describeStragglers()
+}
+
+// StragglerCount is how many of those there are.
+func (t *Tracker) StragglerCount(svc *state.Service) uint64 {
+	if p := t.progressOf(svc.Running()); p != nil {
+		return p.stragglers.named.GetCardinality()
+	}
+	return 0
+}
 
 // WaitForFix returns the wait for a fix, once most hosts have given up on the stable release and the commit with this seq has had its try.
 func (t *Tracker) WaitForFix(svc *state.Service, head uint64) Wait {

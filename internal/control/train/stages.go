@@ -242,7 +242,7 @@ func pauseBeforeReentry(svc *state.Service, stage int, next *api.Release) (pause
 			continue
 		}
 		ended, cause := fleet.Millis(r.Ending.GetEnded().GetFleetMs()), r.Ending.GetCause()
-		if cause == api.Cause_CAUSE_STALLED && r.Release.Build == next.Build {
+		if cause == api.Cause_CAUSE_STALLED && r.Release.Build == next.Build && !r.Ending.LostHosts {
 			return rollout.Waitf("a new build, or a second try (%s)", r.Ending.Reason).Until(max(pause.Ends, ended+pauseAfterStall(svc, r)))
 		}
 		if pause.What == "" && (cause == api.Cause_CAUSE_STALLED || fleet.TimedOut(cause)) {

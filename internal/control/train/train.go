@@ -323,6 +323,9 @@ func (t *Train) hostShortageIn(svc *state.Service, stage int, orBlocked bool) st
 	silent, blocked := roaring.AndNot(counted, t.Reports.Present()), roaring.New()
 	if orBlocked {
 		blocked = roaring.And(counted, t.Reports.Hosts(svc.Name(), api.Fact_KIND_BLOCKED, ""))
+		countable := fleet.Count(roaring.And(svc.Countable(), svc.HostsIn(stage)))
+		// The rule ignore_slow will take some out of the count, once the others have started the build.
+		blocked.AndNot(fleet.FirstHosts(blocked, fleet.MayIgnoreSlow(svc.Spec.Policy, countable, countable-fleet.Count(counted))))
 	}
 	able, needed := fleet.Count(counted)-fleet.Count(silent)-fleet.Count(blocked), fleet.Count(counted)-fleet.MayBeMissing(fleet.Count(counted))
 	if svc.Deleted || able >= needed {

@@ -210,7 +210,7 @@ func describeEnding(r *api.Rollout) string {
 	if r.Ending.HealthyCount < r.HostCount {
 		text += "\nA rollout does not wait for the slowest 0.5% of its hosts. Those catch up by themselves."
 	}
-	if len(r.Ending.Ignored)+len(r.Ending.Excluded) > 0 {
+	if len(r.Ending.Ignored)+len(r.Ending.Slow)+len(r.Ending.Left)+len(r.Ending.Excluded) > 0 {
 		text += "\n" + r.Ending.Reason + "."
 	}
 	text += withheld
@@ -230,6 +230,8 @@ func adviceAfterRollback(r *api.Rollout) string {
 	case r.Ending.WorseWithoutControl:
 		return "\nThe build may be shipped again, and is barred if it then does worse while the stable build does not. " +
 			"If that too ends without a verdict, wait five minutes before the next try."
+	case r.Ending.LostHosts:
+		return "\nThe build is not barred, and the train goes on without those hosts."
 	case cause == api.Cause_CAUSE_STALLED:
 		return "\nThe build may be shipped again. First repair or exclude the hosts that could not run it."
 	case cause == api.Cause_CAUSE_INCIDENT:

@@ -74,10 +74,8 @@ func (a *app) hostsCommand() *cobra.Command {
 		a.labelCommand(),
 		a.nodeOrder("allow-leave HOST", api.ChangeNodeRequest_ACTION_ALLOW_LEAVE,
 			"Let a host retire itself as it shuts down", "%s may now retire itself, with `fleetwave leave`."),
-		required(a.nodeOrder("exclude HOST", api.ChangeNodeRequest_ACTION_EXCLUDE,
-			"Stop counting a host towards the success of rollouts", "Excluded %s. It still follows its goal, and no rollout waits for it."), "reason"),
-		a.nodeOrder("include HOST", api.ChangeNodeRequest_ACTION_INCLUDE,
-			"Count an excluded host again", "Included %s."),
+		a.excludeCommand(),
+		a.includeCommand(),
 		required(a.nodeOrder("retire NAME", api.ChangeNodeRequest_ACTION_RETIRE,
 			"Remove a host, server or operator from the fleet, and revoke its key", "Retired %s."), "reason"),
 		required(a.nodeOrder("revoke NAME", api.ChangeNodeRequest_ACTION_REVOKE,
@@ -149,6 +147,9 @@ func hostState(h *api.HostStatus) string {
 	}
 	if h.Node.ExcludedBecause != "" {
 		state += ", excluded: " + h.Node.ExcludedBecause
+		if h.Node.ExclusionEnds != api.Node_EXCLUSION_ENDS_UNSPECIFIED {
+			state += " (until back)"
+		}
 	}
 	return state
 }

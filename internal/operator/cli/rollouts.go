@@ -156,6 +156,12 @@ func (a *app) printRollout(r *api.Rollout) {
 	for _, name := range r.Ending.Ignored {
 		a.printf("  out of the count: %s (by rollout.ignore_silent)", name)
 	}
+	for _, name := range r.Ending.Slow {
+		a.printf("  out of the count: %s (by rollout.ignore_slow)", name)
+	}
+	for _, name := range r.Ending.Left {
+		a.printf("  out of the count: %s (it left the fleet)", name)
+	}
 	for _, name := range r.Ending.Excluded {
 		a.printf("  out of the count: %s (by an operator)", name)
 	}

@@ -1,6 +1,7 @@
 package diagnosis
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -23,6 +24,7 @@ func silentHosts(services []*api.ServiceStatus) []Problem {
 	// The services of which no host reports, whose rollout cannot finish, and whose next rollout could not succeed.
 	var unseen, rolling, blocked []string
 	var names, late, counted []string
+	var absentees []*api.Absentees
 	var total uint32
 	for _, s := range services {
 		silent := s.Health.GetSilent()
@@ -35,6 +37,7 @@ func silentHosts(services []*api.ServiceStatus) []Problem {
 			return []Problem{newLeader}
 		}
 		p.Services, p.Grave = append(p.Services, s.Service), p.Grave || blocks
+		absentees = append(absentees, s.Absentees...)
 		stillCounted := slices.DeleteFunc(slices.Concat(silent.GetNames(), s.Overdue.GetSilentNames()), func(name string) bool {
 			return slices.Contains(s.Excluded.GetNames(), name)
 		})
@@ -70,7 +73,8 @@ func silentHosts(services []*api.ServiceStatus) []Problem {
 	total = max(total, uint32(len(names)))
 	// To exclude a host that is already out of the count would change nothing.
 	if counted = slices.Compact(slices.Sorted(slices.Values(counted))); len(counted) > 0 {
-		p.Hosts, p.Next = counted[:min(len(counted), maxNamed)], p.Next+", or take the host out of the count with "+excludeCommand
+		p.Hosts = counted[:min(len(counted), maxNamed)]
+		p.Next += ", or take the host" + when(total > 1, "s") + " out of the count with " + cmp.Or(p.suggestExclusions(absentees), excludeCommand)
 	}
 	p.Title = "Host " + list(names, total) + " is silent"
 	why := "Its agent does not report: the machine may be off, frozen or cut off"
@@ -83,7 +87,7 @@ func silentHosts(services []*api.ServiceStatus) []Problem {
 	} else if len(rolling) > 0 {
 		p.Title += ", which holds up the rollout of " + all(rolling)
 	}
-	p.Detail = sentences(append([]string{why, when(len(blocked) > 0, "No rollout of "+all(blocked)+" can succeed meanwhile")}, late...)...)
+	p.Detail = sentences(append([]string{why, p.lostPlaces(), when(len(blocked) > 0, "No rollout of "+all(blocked)+" can succeed meanwhile")}, late...)...)
 	return []Problem{p}
 }
 
@@ -93,12 +97,14 @@ func departedHosts(s *api.ServiceStatus) []Problem {
 	if gone == nil || int(gone.Count+s.Health.GetSilent().GetCount()) <= fleet.MayBeMissing(int(s.Rollout.GetHostCount())) {
 		return nil
 	}
-	return []Problem{{
+	p := Problem{
 		Kind: Stuck, Grave: true, Order: "exclude", Hosts: gone.Names[:min(len(gone.Names), maxNamed)],
-		Title:  fmt.Sprintf("The rollout of %s counts %s that the service no longer has: %s", s.Service, count(gone.Count, "host"), Names(gone)),
-		Detail: sentences("A rollout counts the hosts that it began with, even one that leaves or gets other labels, so this one cannot succeed"),
-		Next:   excludeCommand,
-	}}
+		Title: fmt.Sprintf("The rollout of %s counts %s that the service no longer has: %s", s.Service, count(gone.Count, "host"), Names(gone)),
+		Detail: sentences("A rollout goes on counting a host that its build may have driven away, or that the service file has dropped, " +
+			"so this one cannot succeed"),
+	}
+	p.Next = cmp.Or(p.suggestExclusions(s.Absentees), excludeCommand)
+	return []Problem{p}
 }
 
 // forgottenExclusions returns one problem for the excluded hosts that are healthy again.

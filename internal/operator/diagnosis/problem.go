@@ -52,6 +52,8 @@ type Problem struct {
 	Order string   `json:"order,omitempty"`
 	Stage string   `json:"stage,omitempty"`
 	Hosts []string `json:"hosts,omitempty"`
+	// Exclusions, if there are any, are the orders that together exclude all the hosts.
+	Exclusions []Exclusion `json:"exclusions,omitempty"`
 }
 
 // Diagnose returns the problems of a fleet, most important first. The survey is nil if the nodes have not been asked yet.
@@ -64,6 +66,7 @@ func Diagnose(nodes *Survey, services []*api.ServiceStatus) []Problem {
 	problems = append(problems, sourceProblems(services)...)
 	for _, s := range services {
 		problems = append(problems, serviceProblems(s)...)
+		problems = append(problems, stragglers(s)...)
 	}
 	problems = slices.Concat(problems, forgottenExclusions(services), stuckRollouts(services, problems))
 	if slices.ContainsFunc(problems, isNewLeader) {

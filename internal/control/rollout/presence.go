@@ -1,0 +1,71 @@
+package rollout
+
+import (
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+)
+
+// canariesKeptFor is how long the set of all services' canaries is used before it is worked out again.
+const canariesKeptFor = 10 * time.Second
+
+// presence follows which of the fleet's hosts, racks and regions are silent, and since when. It knows nothing of rollouts. A new
+// leader starts timing afresh, so a failover can only make a rule slower.
+type presence struct {
+	*Term
+	// reportsVersion and nodesVersion are those from which silent was worked out.
+	reportsVersion, nodesVersion uint64
+	silent                       stopwatch
+	// dark caches darkPlaces. It is nil when that must be worked out again.
+	dark []place
+
+	canaries      *roaring.Bitmap
+	canariesUntil time.Duration
+}
+
+// A place is a rack or, if that is empty, a whole region.
+type place struct {
+	region, rack string
+	hosts        *roaring.Bitmap
+}
+
+func (p *presence) update() {
+	if p.silent.hosts != nil && p.reportsVersion == p.Reports.VersionOfPresence() && p.nodesVersion == p.State.NewestNodeVersion() {
+		return
+	}
+	p.reportsVersion, p.nodesVersion, p.dark = p.Reports.VersionOfPresence(), p.State.NewestNodeVersion(), nil
+	p.silent.update(p.Now(), roaring.AndNot(p.State.AllHosts(), p.Reports.Present()))
+}
+
+// darkPlaces returns the regions and racks in which no host reports, each region before its racks. Canaries are left out of account,
+// since they are not counted, and are often kept running when their rack is taken out of service.
+func (p *presence) darkPlaces() []place {
+	if p.dark != nil {
+		return p.dark
+	}
+	p.dark = []place{}
+	silent, live := p.silent.hosts, roaring.AndNot(p.Reports.Present(), p.allCanaries())
+	for _, region := range p.State.Regions() {
+		if region.Hosts.Intersects(silent) && !region.Hosts.Intersects(live) {
+			p.dark = append(p.dark, place{region: region.Name, hosts: region.Hosts})
+		}
+		for _, i := range p.State.RacksWith(region, silent) {
+			if rack := region.Racks[i]; rack.Name != "" && !rack.Hosts.Intersects(live) {
+				p.dark = append(p.dark, place{region.Name, rack.Name, rack.Hosts})
+			}
+		}
+	}
+	return p.dark
+}
+
+func (p *presence) allCanaries() *roaring.Bitmap {
+	if p.canaries == nil || p.Now() >= p.canariesUntil {
+		p.canaries, p.canariesUntil = roaring.New(), p.Now()+canariesKeptFor
+		for _, svc := range p.State.Services() {
+			if svc.Spec.GetPolicy().GetCanary() != nil {
+				p.canaries.Or(svc.Canaries())
+			}
+		}
+	}
+	return p.canaries
+}

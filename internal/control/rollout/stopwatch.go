@@ -1,0 +1,61 @@
+package rollout
+
+import (
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+)
+
+// A stopwatch knows since when each host has been in some set without a break.
+type stopwatch struct {
+	hosts *roaring.Bitmap
+	// joined has no entry for the hosts of the first update, which may be the whole fleet. They have been in the set since started.
+	started time.Duration
+	joined  map[uint32]time.Duration
+}
+
+// update takes the set as it is now, and keeps it.
+func (w *stopwatch) update(now time.Duration, hosts *roaring.Bitmap) {
+	if w.hosts == nil || w.hosts.IsEmpty() {
+		*w = stopwatch{hosts: hosts, started: now}
+		return
+	}
+	if w.joined == nil {
+		w.joined = map[uint32]time.Duration{}
+	}
+	for host := range roaring.Values(roaring.Xor(w.hosts, hosts)) {
+		if hosts.Contains(host) {
+			w.joined[host] = now
+		} else {
+			delete(w.joined, host)
+		}
+	}
+	w.hosts = hosts
+}
+
+// since returns when a host of the set joined it.
+func (w *stopwatch) since(host uint32) time.Duration {
+	if at, ok := w.joined[host]; ok {
+		return at
+	}
+	return w.started
+}
+
+// lastJoined returns when the last of those hosts that are in the set joined it.
+func (w *stopwatch) lastJoined(among *roaring.Bitmap) (at time.Duration) {
+	for host := range roaring.Values(roaring.And(among, w.hosts)) {
+		at = max(at, w.since(host))
+	}
+	return at
+}
+
+// joinedBy returns those of some hosts that have been in the set since a certain time, or for longer.
+func (w *stopwatch) joinedBy(among *roaring.Bitmap, at time.Duration) *roaring.Bitmap {
+	found := roaring.New()
+	for host := range roaring.Values(roaring.And(among, w.hosts)) {
+		if w.since(host) <= at {
+			found.Add(host)
+		}
+	}
+	return found
+}
