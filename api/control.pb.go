@@ -7444,7 +7444,7 @@ type Shortage struct {
 	// The builders that work for the whole fleet, and how many like them would do. The second is zero if they are enough.
 	Builders       uint32 `protobuf:"varint,4,opt,name=builders,proto3" json:"builders,omitempty"`
 	BuildersWanted uint32 `protobuf:"varint,5,opt,name=builders_wanted,json=buildersWanted,proto3" json:"builders_wanted,omitempty"`
-	// The service's groups of canaries that are alive, and how many groups and hosts would do. Those are zero if they are enough.
+	// The service's groups of canaries, and how many groups and hosts would do. Those are zero if they are enough.
 	CanaryGroups       uint32 `protobuf:"varint,6,opt,name=canary_groups,json=canaryGroups,proto3" json:"canary_groups,omitempty"`
 	CanaryGroupsWanted uint32 `protobuf:"varint,7,opt,name=canary_groups_wanted,json=canaryGroupsWanted,proto3" json:"canary_groups_wanted,omitempty"`
 	CanaryHostsWanted  uint32 `protobuf:"varint,8,opt,name=canary_hosts_wanted,json=canaryHostsWanted,proto3" json:"canary_hosts_wanted,omitempty"`

@@ -13,8 +13,12 @@ import (
 
 // This file says which of a service's hosts are its canaries. The controllers and `plan` both ask it.
 
-// leastCanaryGroups lets a suspect and its control run side by side.
-const leastCanaryGroups = 2
+const (
+	// DefaultCanaryGroupSize is how many canaries run one build together, unless the service file says.
+	DefaultCanaryGroupSize = 2
+	// leastCanaryGroups lets a suspect and its control run side by side.
+	leastCanaryGroups = 2
+)
 
 // MayBeCanary reports whether one of a service's hosts is among those from which ChooseCanaries picks. A share comes from the first
 // stage alone, since a canary passes no gate.

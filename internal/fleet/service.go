@@ -109,7 +109,7 @@ func FillDefaults(s *api.Service) {
 		s.Policy.Canary = nil // There are no commits to try, so every host stays in the count.
 	}
 	if canary := s.Policy.Canary; canary != nil {
-		orDefault(&canary.GroupSize, 2)
+		orDefault(&canary.GroupSize, DefaultCanaryGroupSize)
 	}
 	if traffic := s.Policy.Traffic; traffic != nil {
 		orDefault(&traffic.WarmUpMs, min(max(s.Policy.BakeMs/5, 1000), 60_000))

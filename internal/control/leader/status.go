@@ -32,6 +32,7 @@ type StatusMark struct {
 	overdue                                                *roaring.Bitmap
 	traffic                                                rollout.TrafficMark
 	sourceProblem, hostShortage, gates, refusedStep        string
+	shortage                                               *api.Shortage
 	liveCanaryGroups                                       int
 	stuckSince                                             time.Duration
 	unreturned, countable, stragglers                      uint64
@@ -48,7 +49,7 @@ func (s statusReader) Mark(svc *state.Service) StatusMark {
 		sourceProblem: s.Builds.SourceProblem(s.Now(), svc), hostShortage: live.train.HostShortage(svc),
 		liveCanaryGroups: live.train.Canaries.LiveGroups(), gates: live.train.GateMark(svc), refusedStep: live.rejections.repeated(s.Now()),
 		stuckSince: s.Tracker(svc.Name()).StuckSince(svc), unreturned: s.Unreturned(svc, anyRelease).GetCardinality(), leaderIsNew: s.IsNew(),
-		countable: svc.Countable().GetCardinality(), stragglers: live.rollouts.StragglerCount(svc),
+		countable: svc.Countable().GetCardinality(), shortage: s.shortage(svc), stragglers: live.rollouts.StragglerCount(svc),
 	}
 }
 
@@ -76,6 +77,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		Health: s.health(svc), NeedsFix: live.waiting.NeedsFix || svc.FailsOnTopOfAFault(), RefusedStep: live.rejections.repeated(s.Now()),
 		Incident: proto.CloneOf(cmp.Or(svc.Incident(api.Incident_KIND_PROGRAMS), svc.Incident(api.Incident_KIND_BUILDS))),
 	}
+	status.Shortage = proto.CloneOf(s.shortage(svc))
 	status.LacksReplace = svc.LacksReplace()
 	s.addWhatWaitsDoNotShow(status, svc)
 	if s.Now() > s.Began+buildqueue.LostAfter {

@@ -19,6 +19,7 @@ type term struct {
 	extension, longPermits *extension
 	services               map[string]*service
 	schedule               *schedule
+	shortages              shortages
 }
 
 // termLeader implements rollout.Leader.

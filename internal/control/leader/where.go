@@ -100,6 +100,9 @@ func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	if unknown := branch.ExplainUnknownNeeds(c); unknown != "" {
 		where.Explanation += "\n" + unknown
 	}
+	if c.ShippedIn == "" && !c.Ignored && !c.Dropped && c.RevertedBy == "" {
+		where.Shortage = proto.CloneOf(s.shortage(svc))
+	}
 	hasIt := func(release *api.Release) bool { return svc.ContentsOf(release).Has(c) }
 	returning := s.Returning(svc, hasIt)
 	live, canaries := roaring.Or(s.Reports.HealthyOn(svc, hasIt), returning), svc.Canaries()

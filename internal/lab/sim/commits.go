@@ -15,6 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/world"
+	"github.com/fleetwave/fleetwave/internal/operator/diagnosis"
 )
 
 // Only the director changes a branch, or makes a build. A builder asks it to, through inDirector.
@@ -55,6 +56,11 @@ func (st *step) prepareCommits() error {
 func (st *step) mergeDue() {
 	for ; st.began > 0 && st.merged < len(st.plans) && st.began+st.mergeTimes[st.merged] <= st.w.Now(); st.merged++ {
 		st.service.merge(st.plans[st.merged], st.began+st.mergeTimes[st.merged])
+		if leader := st.w.world.Log.Leader(); st.merged == len(st.plans)-1 && leader != nil {
+			for _, p := range diagnosis.Shortages(st.service.Name, leader.Status(st.service.Name).Shortage) {
+				st.w.note("at the last merge, doctor would say: %s", p.Title)
+			}
+		}
 	}
 }
 

@@ -35,3 +35,16 @@ func TestBuildsVaryAndFailByAccident(t *testing.T) {
 		t.Errorf("24 commits took %d builds", got.Builds)
 	}
 }
+
+func TestTheLeaderSaysWhenBuildersAndCanariesAreTooFew(t *testing.T) {
+	t.Parallel()
+	fleet := strings.NewReplacer("size_mb: 50, build_s: 2,", "size_mb: 1, build_s: 150,", "bake_s: 3, deadline_s: 120", "bake_s: 30, deadline_s: 900",
+		"hosts_per_rack: 4", "hosts_per_rack: 1", "disk_mb_s: 1000", "builders: 1").Replace(smallFleet)
+	gaps := strings.Repeat("10, ", 29) + "10"
+	r, _ := play(t, parse(t, fleet+"steps: [{commits: {service: search, content: {kind: relink}, gaps_s: ["+gaps+"]}}]"), Resolution{})
+	// The leader has seen 27 to 29 merges, in less than the ten minutes that it counts at least.
+	said := strings.Join(r.Notes, "\n")
+	if !strings.Contains(said, "the fleet has 1, and 6 would do") || !strings.Contains(said, "search has 0 groups, and 5 would do") {
+		t.Errorf("the notes are %q", said)
+	}
+}

@@ -196,6 +196,9 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	if found.ForgeTrouble != "" {
 		t.add("Forge", found.ForgeTrouble)
 	}
+	for _, p := range diagnosis.Shortages(found.Service, found.Shortage) {
+		t.add("Shortage", describeProblem(p))
+	}
 	t.add("Live on", liveOn(found))
 	if !commit.GetIgnored() {
 		t.addf("Time", "%s queued, %s building, %s transferring, %s starting, %s baking",

@@ -64,6 +64,7 @@ func Diagnose(nodes *Survey, services []*api.ServiceStatus) []Problem {
 		problems = append(problems, silentHosts(services)...)
 	}
 	problems = append(problems, sourceProblems(services)...)
+	problems = append(problems, shortages(services)...)
 	for _, s := range services {
 		problems = append(problems, serviceProblems(s)...)
 		problems = append(problems, stragglers(s)...)
