@@ -1963,7 +1963,9 @@ type Record struct {
 	// For a candidate: a program of it is running, or is about to. An agent that finds none knows that the host went down.
 	Running bool `protobuf:"varint,17,opt,name=running,proto3" json:"running,omitempty"`
 	// How often the host has gone down while the candidate was running.
-	HostLosses    uint32 `protobuf:"varint,18,opt,name=host_losses,json=hostLosses,proto3" json:"host_losses,omitempty"`
+	HostLosses uint32 `protobuf:"varint,18,opt,name=host_losses,json=hostLosses,proto3" json:"host_losses,omitempty"`
+	// For a candidate: the length of the bake that it has served here without a break, if it has not failed since.
+	ServedBakeMs  int64 `protobuf:"varint,9300,opt,name=served_bake_ms,json=servedBakeMs,proto3" json:"served_bake_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2120,6 +2122,13 @@ func (x *Record) GetRunning() bool {
 func (x *Record) GetHostLosses() uint32 {
 	if x != nil {
 		return x.HostLosses
+	}
+	return 0
+}
+
+func (x *Record) GetServedBakeMs() int64 {
+	if x != nil {
+		return x.ServedBakeMs
 	}
 	return 0
 }
@@ -2298,7 +2307,7 @@ const file_host_proto_rawDesc = "" +
 	"FormerHome\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
-	"\x06unseen\x18\x03 \x01(\bR\x06unseen\"\x97\x05\n" +
+	"\x06unseen\x18\x03 \x01(\bR\x06unseen\"\xbe\x05\n" +
 	"\x06Record\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x16\n" +
@@ -2321,7 +2330,8 @@ const file_host_proto_rawDesc = "" +
 	"\x0elongest_run_ms\x18\x10 \x01(\x03R\flongestRunMs\x12\x18\n" +
 	"\arunning\x18\x11 \x01(\bR\arunning\x12\x1f\n" +
 	"\vhost_losses\x18\x12 \x01(\rR\n" +
-	"hostLosses\"c\n" +
+	"hostLosses\x12%\n" +
+	"\x0eserved_bake_ms\x18\xd4H \x01(\x03R\fservedBakeMs\"c\n" +
 	"\bFallback\x12\x18\n" +
 	"\x14FALLBACK_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fFALLBACK_STARTS\x10\x01\x12\x12\n" +

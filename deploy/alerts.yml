@@ -27,6 +27,14 @@ groups:
           summary: Stores work in fewer than two regions, so no new build can become ready.
           runbook: docs/RUNBOOK.md#a-build-does-not-become-ready
 
+      - alert: FleetwaveHostsAbsent
+        expr: fleetwave_service_absent_hosts > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No rollout of {{ $labels.service }} can succeed while {{ $value }} of its hosts are silent. To go on without them, run: {{ $labels.command }}"
+          runbook: docs/RUNBOOK.md#ship-while-a-rack-or-a-region-is-down
+
       - alert: FleetwaveHostsTroubled
         expr: >
           fleetwave_service_hosts{state="troubled"}

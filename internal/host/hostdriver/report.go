@@ -46,7 +46,7 @@ func (a *Agent) report(now time.Duration) (wake time.Duration) {
 	}
 	switch {
 	case r.sentAt != 0 && now < r.sentAt+gap && slices.EqualFunc(services, r.last, sameNews):
-	case r.sentAt != 0 && !fetching && slices.Equal(services, r.last):
+	case r.sentAt != 0 && !slices.ContainsFunc(a.services, (*service).isSampled) && slices.Equal(services, r.last):
 		r.sentAt = now
 		a.send(&api.HostToRelay{Repeat: true, Traffic: a.traffic()})
 	default:
@@ -111,7 +111,8 @@ func (a *Agent) withFlows(report *api.ServiceReport) *api.ServiceReport {
 			flows = append(flows, flow)
 		}
 	}
-	return &api.ServiceReport{Service: report.Service, Epoch: report.Epoch, Facts: report.Facts, Trouble: report.Trouble, Flows: flows}
+	facts := a.withBottleneck(a.service(report.Service), report.Facts, flows)
+	return &api.ServiceReport{Service: report.Service, Epoch: report.Epoch, Facts: facts, Trouble: report.Trouble, Flows: flows}
 }
 
 // sameNews ignores the epoch. No decision waits for it, and otherwise every host would answer every goal at once.

@@ -31,6 +31,10 @@ type service struct {
 	mayHaveLeft bool
 	// supervisorVersion is the version of Fleetwave that the supervisor runs, or is empty if there is no supervisor.
 	supervisorVersion string
+	// verifying has the builds that are being verified, and saving says that the memory is being written.
+	verifying  []string
+	saving     bool
+	bottleneck bottleneckMeter
 
 	// The rest is the outcome of the last step.
 	wakeAt time.Duration
@@ -156,7 +160,11 @@ func (a *Agent) carryOut(s *service, action reconcile.Action) {
 	level := slog.LevelDebug
 	switch {
 	case action.Save != nil:
-		a.Env.Save(s.name, action.Save, func(err error) { s.touch().Saved(a.Env.Now(), err) })
+		s.saving = true
+		a.Env.Save(s.name, action.Save, func(err error) {
+			s.saving = false
+			s.touch().Saved(a.Env.Now(), err)
+		})
 	case action.Note != nil:
 		a.Env.Note(s.name, action.Note)
 	case action.Verify != "":
@@ -182,7 +190,9 @@ func (a *Agent) carryOut(s *service, action reconcile.Action) {
 }
 
 func (a *Agent) verify(s *service, build string) {
+	s.verifying = append(s.verifying, build)
 	a.Env.Verify(build, func(ended time.Duration, err error) {
+		s.verifying = slices.DeleteFunc(s.verifying, func(other string) bool { return other == build })
 		if err != nil {
 			s.log.Warn("a build failed verification", "error", err)
 		}

@@ -9,8 +9,8 @@ import (
 
 // A build can take its host down, and with it all that the agent knew. So a host saves that a candidate is running before it starts
 // one, and an agent that finds this and no such program counts a failure. A power cut looks the same. So the first such loss only
-// starts the bake again, the second counts against the candidate if another host has had two as well, and the third makes
-// the host give up.
+// starts an unfinished bake again, the second counts against the candidate if another host has had two as well, and the third
+// makes the host give up.
 
 // hostLoss is what an agent knows of the candidate's Record.Running.
 type hostLoss struct {
@@ -58,6 +58,7 @@ func (f *failures) noteHostLoss(r *api.Release) {
 	if record.HostLosses == 1 || record.GaveUp {
 		return
 	}
+	f.voidBake(r)
 	now := int64(f.now)
 	record.Strikes = max(record.Strikes, record.HostLosses-1)
 	f.strike(r, &api.Program{Release: r, Fault: api.Program_FAULT_CRASHED, StartedNs: now, ReadyNs: now, FaultNs: now},

@@ -111,7 +111,7 @@ func (w *world) say(format string, args ...any) {
 func (w *world) do(words []string) {
 	verb, args := words[0], append(words[1:], "", "")
 	switch verb {
-	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [stage=A,B] [stage-large=A]
+	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [bake=10s] [stage=A,B] [stage-large=A]
 		// [older=A,B] [withdrawn=A] [leaving=A] [follows=A] [canary] [stop-first=SEQUENCE] [deleted] [unshared] [data-home=SEQUENCE]
 		goal := parseGoal(words[1:])
 		if body, _ := proto.Marshal(goal); !w.m.Goal(&api.Signed{Body: body}, goal) {
@@ -301,6 +301,9 @@ func parseGoal(words []string) *api.Goal {
 			goal.OlderGood = strings.Split(value, ",")
 		case "wave":
 			goal.Assignments[0].AllHosts = true
+		case "bake":
+			bake, _ := time.ParseDuration(value)
+			goal.Assignments[0].BakeMs = bake.Milliseconds()
 		case "follows":
 			goal.Assignments[0].Follows = release.Id
 		case "canary":

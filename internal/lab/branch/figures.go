@@ -14,6 +14,8 @@ type Success struct {
 	At     time.Duration
 	// Program, if it is known, is the one that the hosts ran. It outranks the commit, which is only what Fleetwave says.
 	Program string
+	// Rollout is the one that succeeded.
+	Rollout *api.Rollout
 }
 
 // built returns the commit whose tree a success really shipped, or nil if the lab knows of none.

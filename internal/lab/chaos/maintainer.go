@@ -40,6 +40,7 @@ var tasks = map[string]func(*maintainer, context.Context) error{
 	"revoke":      (*maintainer).revokeNode,
 	"theft":       (*maintainer).revokeOperator,
 	"exclude":     (*maintainer).exclude,
+	"rack":        (*maintainer).loseRack,
 	"upgrade":     (*maintainer).upgrade,
 }
 

@@ -225,7 +225,7 @@ func (r *record) canariesAreNamedAndTrimNoBake() {
 			continue
 		}
 		for _, h := range canaries {
-			if mayBeOut, _ := r.excluded(h.Name, o.ordered, o.ended); !mayBeOut && o.reaches(h) && !slices.Contains(o.Ending.Canaries, h.Name) {
+			if mayBeOut, _ := r.excluded(h, o.ordered, o.ended); !mayBeOut && o.reaches(h) && !slices.Contains(o.Ending.Canaries, h.Name) {
 				r.violation("P6", "rollout %s left the canary %s out of its count, and does not name it", o.Id, h.Name)
 			}
 		}

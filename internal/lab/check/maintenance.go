@@ -79,12 +79,15 @@ func (r *record) members(all []node, t moment) (in []node, voters int) {
 	return in, voters
 }
 
-// excluded reports whether a host may have been excluded at some time in a range, and whether it certainly was throughout.
-func (r *record) excluded(host string, from, until moment) (maybe, surely bool) {
+// excluded reports whether a host may have been excluded at some time in a range, and whether it certainly was throughout. The
+// exclusion of a host that has been away may have ended by itself.
+func (r *record) excluded(h *instance, from, until moment) (maybe, surely bool) {
+	host := h.Name
 	for out := r.firstTask(history.Exclude, host); out.began != never; out = r.nextTask(history.Exclude, host, out.done) {
 		in := r.nextTask(history.Include, host, out.done)
 		maybe = maybe || out.began <= until && from <= in.done
-		surely = surely || out.done < from && until < in.began
+		wasAway := r.ever(out.began-reconnectTime, from, func(t moment) bool { return !r.connected(h, t) })
+		surely = surely || out.done < from && until < in.began && !wasAway
 	}
 	return maybe, surely
 }

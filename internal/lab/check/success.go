@@ -37,12 +37,14 @@ func (r *record) successesAreExact() {
 			}
 		}
 		r.ignoredHostsWereSilent(o)
+		r.slowHostsWereBehind(o)
+		r.uncountedAddUp(o)
 		// A host that was joining as the rollout began may or may not count.
 		var least, most, proven int
 		for _, h := range r.hostsIn(o) {
 			counts := !r.affected(h.Name, 0, never, scenario.Join) || len(h.processes) > 0 && h.processes[0].started < o.ordered
-			mayBeOut, isOut := r.excluded(h.Name, o.ordered, o.ended)
-			if slices.Contains(o.Ending.Ignored, h.Name) {
+			mayBeOut, isOut := r.excluded(h, o.ordered, o.ended)
+			if slices.Contains(o.Ending.Ignored, h.Name) || slices.Contains(o.Ending.Slow, h.Name) {
 				mayBeOut, isOut = true, true
 			}
 			counts, mayCount := counts && !mayBeOut, h.booted < o.seen && !isOut
@@ -82,28 +84,57 @@ func (r *record) decidedAfter(o *rollout) moment {
 	return min(max(r.began+millis(o.Ending.Decided.GetWallUnixMs()-r.WallUnixMs), o.ordered), o.ended)
 }
 
-// baked reports whether there was a moment, shortly before the ending, at which the host could be heard and one process
-// of the build had been healthy for the whole bake.
+// baked reports whether there was a moment, shortly before the ending, at which the host could be heard and a process of the build
+// was healthy. That process must have been so for the whole bake, unless the one before it had served that when the host went down.
 func (r *record) baked(h *instance, o *rollout) bool {
-	bake := millis(o.Policy.GetBakeMs())
 	return slices.ContainsFunc(h.processes, func(p *process) bool {
 		if p.Build != o.build() {
 			return false
 		}
-		until := min(o.ended, p.failed+detectionTime, p.signalled)
-		for _, f := range r.faults {
-			// A supervisor's successor may start a program before the lab has recorded the kill.
-			running := p.started < f.began || p.started < f.placed && !f.ofSupervisors() && !f.ofPrograms()
-			adopted := f.ofSupervisors() && h.answersAfter(p, o.ended)
-			if f.on(h.Name) && f.endsPrograms() && running && !adopted {
-				until = min(until, f.placed)
-			}
+		bakedAt := p.ready + millis(o.Policy.GetBakeMs())
+		if r.bakedBeforeAReboot(h, o, p) {
+			bakedAt = p.ready
 		}
-		return r.ever(max(p.ready+bake, r.decidedAfter(o)-freshness), until, func(t moment) bool {
+		return r.ever(max(bakedAt, r.decidedAfter(o)-freshness), r.healthyUntil(h, o, p), func(t moment) bool {
 			return !r.silent(h.Name, t) && !r.surelyDown(scenario.OfHealth, h.Region, t-detectionTime, t) &&
 				!slices.ContainsFunc(r.faults, func(f *fault) bool { return f.freezes(p, t) })
 		})
 	})
+}
+
+// healthyUntil is the last moment of a rollout at which a process may have been taken to be healthy.
+func (r *record) healthyUntil(h *instance, o *rollout, p *process) moment {
+	until := min(o.ended, p.failed+detectionTime, p.signalled)
+	for _, f := range r.faults {
+		// A supervisor's successor may start a program before the lab has recorded the kill.
+		running := p.started < f.began || p.started < f.placed && !f.ofSupervisors() && !f.ofPrograms()
+		adopted := f.ofSupervisors() && h.answersAfter(p, o.ended)
+		if f.on(h.Name) && f.endsPrograms() && running && !adopted {
+			until = min(until, f.placed)
+		}
+	}
+	return until
+}
+
+// bakedBeforeAReboot reports whether an earlier process of the rollout's build served a whole bake, and nothing but losses of the
+// whole host ended that one and any in between. A disk that goes back in time can make a host forget one of those losses.
+func (r *record) bakedBeforeAReboot(h *instance, o *rollout, p *process) bool {
+	for _, earlier := range slices.Backward(h.processes[:slices.Index(h.processes, p)]) {
+		if earlier.Build != o.build() {
+			continue
+		}
+		until := r.healthyUntil(h, o, earlier)
+		reboots := func(f *fault) bool {
+			return f.on(h.Name) && f.endsPrograms() && !f.ofPrograms() && !f.ofSupervisors() && f.placed == until
+		}
+		if until < o.ordered || !slices.ContainsFunc(r.faults, reboots) {
+			return false
+		}
+		if earlier.ready+millis(o.Policy.GetBakeMs()) <= until {
+			return true
+		}
+	}
+	return false
 }
 
 // answersAfter reports whether a process answered a probe that was sent after some moment. Probes are recorded only when their answer changes.
@@ -154,7 +185,7 @@ func (r *record) frozenBy(f *fault, hosts []*instance, t moment) (frozen int) {
 				newest = p
 			}
 		}
-		mayBeOut, _ := r.excluded(h.Name, f.began, t)
+		mayBeOut, _ := r.excluded(h, f.began, t)
 		frozen += count(newest != nil && f.freezes(newest, t) && !mayBeOut)
 	}
 	return frozen

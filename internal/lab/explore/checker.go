@@ -207,11 +207,10 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 
 // checkSuccess counts the hosts that really were healthy through the last bake.
 func (c *checker) checkSuccess(r *api.Rollout) {
-	w, healthy, counted := c.w, 0, 0
+	w, healthy, counted, uncounted := c.w, 0, 0, c.checkUncounted(r)
 	c.successes = append(c.successes, success{w.source.buildOf[r.Release.Build], w.now(), r.Id})
-	decidedAt := c.watching(r.Id).successAt
 	for _, h := range w.hosts {
-		if h.stage() != int(r.StageIndex) {
+		if h.stage() != int(r.StageIndex) || slices.Contains(uncounted, h.Name) {
 			continue
 		}
 		if h.isCanary() {
@@ -221,16 +220,9 @@ func (c *checker) checkSuccess(r *api.Rollout) {
 			continue
 		}
 		counted++
-		baked := slices.ContainsFunc(c.periods[h], func(s period) bool {
-			if s.to == 0 {
-				s.to = w.now()
-			}
-			return s.release == r.Release.Id && s.to-s.from >= fleet.Millis(c.w.spec.Policy.BakeMs)*98/100 &&
-				s.to >= decidedAt-freshWithin
-		})
 		listed := slices.ContainsFunc(r.Ending.Missing, func(m *api.MissingHost) bool { return m.Name == h.Name })
 		switch {
-		case baked:
+		case c.hasBaked(h, r):
 			healthy++
 		case !listed:
 			w.violate("P6", "rollout %s counted %s, which was not healthy on it through the last bake", r.Id, h.Name)
@@ -323,6 +315,9 @@ func (c *checker) ProgramChanging(e world.ProgramEvent) {
 	h, p, known := c.w.hostNamed[e.Host.Name], e.Program.Program, c.orders[e.Order]
 	c.w.note("%s: build %s %v %s", h.Name, fleet.Short(p.Release.Build), e.Change, e.Cause)
 	c.noteAttempt(e)
+	if e.Fails() {
+		h.noteFailure(e)
+	}
 	switch {
 	case e.Change == world.Starts:
 		c.checkAlone(e.Supervisor, e.Program)

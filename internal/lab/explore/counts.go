@@ -15,6 +15,7 @@ const (
 	LossyElections    = "elections that lost entries"
 	Successes         = "successes"
 	Rollbacks         = "rollbacks"
+	PartialSuccesses  = "successes with hosts out of the count"
 	Withdrawals       = "withdrawals"
 	Activations       = "activations"
 	OlderStarts       = "activations of an older good build"

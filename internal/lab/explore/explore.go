@@ -60,6 +60,9 @@ func Run(seed uint64, mix Mix, trace io.Writer) Report {
 	w.populate(w.drawService())
 
 	w.storm(stormLength, func() {})
+	if w.has[LostHosts] {
+		w.loseHostsInTurn()
+	}
 	if !w.failed() {
 		w.degrade()
 	}
@@ -119,6 +122,9 @@ func (w *run) drawService() fleetSize {
 		BakeMs:       pick(w, []int64{0, 1000, 3000}), DeadlineMs: deadline.Milliseconds(),
 	}
 	w.spec.Policy = policy
+	if w.has[LostHosts] {
+		w.prepareLostHosts(&size)
+	}
 	policy.StopFirstOnRollback = w.has[StopFirst] && size.hosts%2 == 0
 	if w.has[Canaries] {
 		policy.Canary = canaryRule(pick(w, []uint32{1, 2, 2, 3}))

@@ -29,6 +29,9 @@ func (w *run) keepBreaking() {
 	if w.has[SlowServers] {
 		menu = slices.Concat(menu, slices.Repeat(slowServerFaults, pick(w, []int{1, 5})))
 	}
+	if w.has[LostHosts] {
+		menu = slices.Concat(menu, lostHostFaults, lostHostFaults)
+	}
 	gap := pick(w, []time.Duration{3 * time.Second, 10 * time.Second, 30 * time.Second})
 
 	var next func()

@@ -27,10 +27,13 @@ const (
 	GoingBack Feature = "going-back"
 	// SlowServers adds a third store, slows stores and leaders down, and has operators move the lead. A run has it only if it is asked for.
 	SlowServers Feature = "slow-servers"
+	// LostHosts has lost regions, stragglers, exclusions, and the rules that take hosts out of the count. A run has it only if it is
+	// asked for, and then has no stages.
+	LostHosts Feature = "lost-hosts"
 )
 
 // Features lists them all. A seed draws each by itself, so any range of seeds mixes them in every way.
-var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers}
+var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts}
 
 // A Mix overrides a seed's draw of some features. The zero Mix overrides none.
 type Mix map[Feature]bool
@@ -64,7 +67,7 @@ func (w *run) drawFeatures(seed uint64, mix Mix) {
 		switch f {
 		case GoingBack:
 			w.has[f] = seed%2 == 1
-		case SlowServers:
+		case SlowServers, LostHosts:
 		default:
 			w.has[f] = w.chance(0.5)
 		}
@@ -72,4 +75,5 @@ func (w *run) drawFeatures(seed uint64, mix Mix) {
 			w.has[f] = chosen
 		}
 	}
+	w.has[Stages] = w.has[Stages] && !w.has[LostHosts]
 }

@@ -19,6 +19,11 @@ type host struct {
 	pastDisks []disk
 	// starved is set while no download gets through to it.
 	starved bool
+	// orderedOut is set once an operator has tried to exclude it.
+	orderedOut bool
+	// misreportedAt is when a thief last reported on it to the leader.
+	misreportedAt time.Duration
+	failures      []failure
 
 	// These belong to the present agent.
 	wanted   []*api.Stage
@@ -29,6 +34,8 @@ type host struct {
 type disk struct {
 	memory *api.HostMemory
 	builds []copyOnDisk
+	// savedAt is when the memory was written.
+	savedAt time.Duration
 }
 
 type copyOnDisk struct {
@@ -61,6 +68,7 @@ func (h *host) powerOff() {
 }
 
 func (h *host) boot() {
+	h.forgetUnsavedFailures()
 	h.Programs.Start()
 	h.Start()
 }
@@ -74,8 +82,8 @@ func (h *host) Load() []*api.HostMemory {
 }
 
 func (h *host) Save(_ string, memory *api.HostMemory) {
-	h.pastDisks = append(h.pastDisks, disk{h.disk.memory, slices.Clone(h.disk.builds)})
-	h.disk.memory = memory
+	h.pastDisks = append(h.pastDisks, disk{h.disk.memory, slices.Clone(h.disk.builds), h.disk.savedAt})
+	h.disk.memory, h.disk.savedAt = memory, h.w.now()
 }
 
 func (h *host) VerifyTime(string) time.Duration { return h.w.between(5*ms, 300*ms) }

@@ -220,6 +220,9 @@ func (p *people) repair() {
 			}
 		})
 	}
+	if p.has[LostHosts] {
+		p.includeAll()
+	}
 	p.repairSettings()
 	p.mergeFix()
 }

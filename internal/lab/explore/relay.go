@@ -52,6 +52,9 @@ func (r *relay) ToLeader(honest *api.ToLeader) *api.ToLeader {
 	if !r.stolen {
 		return honest
 	}
+	for _, h := range r.w.hosts {
+		h.misreportedAt = r.w.now()
+	}
 	m, all := proto.CloneOf(honest), roaring.New()
 	all.AddRange(1, uint64(len(r.w.hosts))+1)
 	if release := r.w.service().Running().GetRelease(); release != nil {

@@ -228,6 +228,46 @@ var Bugs = []Bug{
 		}},
 		Check: scenario("bare-majority"),
 	},
+	{
+		Name: "bake-again-after-a-reboot", Promise: "P9", What: "a host forgets its bake when it reboots",
+		Edits: []Edit{{"internal/host/reconcile/bake.go", "if bake == 0 || !pv.hasCandidate() {", "if true {"}},
+		Check: withLostHosts,
+	},
+	{
+		Name: "save-the-bake-early", Promise: "P6", What: "a host saves a bake that it has only begun",
+		Edits: []Edit{{"internal/host/reconcile/bake.go", "time.Duration(p.HealthySinceNs) + bake", "time.Duration(p.HealthySinceNs)"}},
+		Check: withLostHosts,
+	},
+	{
+		Name: "a-bake-outlasts-a-crash", Promise: "P6", What: "a bake stands although the build has failed since",
+		Edits: []Edit{
+			{"internal/host/reconcile/bake.go", "rs.edit(r).ServedBakeMs = 0", ""},
+			{"internal/control/rollout/servedbakes.go", "p.everFailed()", "roaring.New()"},
+		},
+		Check: withLostHosts,
+	},
+	{
+		Name: "every-silence-is-an-outage", Promise: "P6", What: "ignore_silent takes the victims of a build out of the count",
+		Edits: []Edit{{"internal/control/rollout/silence.go", "silent.AndNot(p.victims())", ""}},
+		Check: withLostHosts,
+	},
+	{
+		Name: "no-silence-is-an-outage", Promise: "P9", What: "a region that is lost in a wave stays in the count",
+		Edits: []Edit{{"internal/control/rollout/victims.go", "if !place.hosts.Intersects(victims) {", "if true {"}},
+		Check: withLostHosts,
+	},
+	{
+		Name: "never-back", Promise: "P6", What: "an exclusion does not end when its host is back",
+		Edits: []Edit{{"internal/control/rollout/exclusions.go", "back := e.back()", "back := roaring.New()"}},
+		Check: withLostHosts,
+	},
+	{
+		Name: "slow-at-once", Promise: "P6", What: "ignore_slow takes a host out of the count as soon as it is behind",
+		Edits: []Edit{{"internal/control/rollout/stragglers.go", "p.Now()-fleet.Millis(policy.IgnoreSlow.GetAfterMs())", "p.Now()"}},
+		Check: withLostHosts,
+	},
 }
 
 func scenario(name string) []string { return []string{"run", "scenarios/faults/" + name + ".yaml"} }
+
+var withLostHosts = []string{"explore", "--with", "lost-hosts", "--seeds", "20"}

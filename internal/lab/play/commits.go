@@ -133,7 +133,9 @@ func (c *commits) list(ctx context.Context) error {
 func (c *commits) successes() (all []branch.Success) {
 	for _, r := range c.service.Rollouts(c.began()) {
 		if testbed.Outcome(r.Rollout) == scenario.Succeeded {
-			all = append(all, branch.Success{Commit: r.Release.GetCommit(), At: r.EndSeen, Program: c.service.ProgramOf(r.Release.GetBuild())})
+			all = append(all, branch.Success{
+				Commit: r.Release.GetCommit(), At: r.EndSeen, Program: c.service.ProgramOf(r.Release.GetBuild()), Rollout: r.Rollout,
+			})
 		}
 	}
 	return all
@@ -183,6 +185,7 @@ func (c *commits) measure(record *result.Record, out *result.Step) {
 	if err := c.service.ReadBranch(func(b *branch.Branch) {
 		out.Commits = b.Figures(c.number, successes, func(id string) *api.Commit { return c.known[id] })
 		out.SetBuilds(program.CountBuilds(c.Scratch("cache"), c.number))
+		out.WithAllCounted = b.WithAllCounted(c.number, successes, c.Scenario.Service(c.service.Name), record)
 		out.Barred = b.Positions(c.number, c.bars.wasBarred)
 	}); err != nil {
 		c.Violation("%v", err)

@@ -176,6 +176,8 @@ type Commits struct {
 	// MergeToHealthy is over the commits that are neither in Bad nor in NeedBad. One that never shipped is infinitely slow.
 	MergeToHealthy   Spread `json:"merge_to_healthy_s"`
 	NeedBadToHealthy Spread `json:"need_bad_to_healthy_s,omitzero"`
+	// WithAllCounted is MergeToHealthy as it would be if the hosts that were out of the count had been waited for.
+	WithAllCounted *Spread `json:"with_all_counted_s,omitempty"`
 	// EachRevert has, by position, the time from the merge of a bad commit until Fleetwave reverted it. MergeToRevert sums it up.
 	EachRevert    map[int]Number `json:"each_revert_s,omitempty"`
 	MergeToRevert Spread         `json:"merge_to_revert_s"`

@@ -31,6 +31,9 @@ func (r *Result) Summary() string {
 			m := c.MergeToHealthy
 			line("    merge_to_healthy_s p50=%s p99=%s max=%s rollouts=%d culprits=%v held=%v",
 				show(m.P50), show(m.P99), show(m.Max), c.Rollouts, c.Culprits, c.Held)
+			if all := c.WithAllCounted; all != nil {
+				line("    with_all_counted_s p50=%s p99=%s max=%s", show(all.P50), show(all.P99), show(all.Max))
+			}
 			line("    reverted=%v barred=%v switches_per_host=%s hosts_on_bad_builds=%d built_to_ready_s=%s builder_copies=%s",
 				c.Reverted, c.Barred, show(c.SwitchesPerHost), c.HostsOnBadBuilds, show(c.BuiltToReady), show(c.BuilderCopies))
 			line("    whole_uploads=%s host_written_copies=%s store_written_copies=%s",

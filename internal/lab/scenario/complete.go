@@ -199,6 +199,7 @@ func (c *completion) service(s *Service) {
 	orDefault(&s.RevertAfter, s.Deadline*600/2700)
 	c.time("revert_after_s", &s.RevertAfter)
 	c.time("ignore_silent_s", &s.IgnoreSilent)
+	c.time("ignore_slow_s", &s.IgnoreSlow)
 	orDefault(&s.OnCulprit, OnCulpritWait)
 	c.oneOf("on_culprit", s.OnCulprit, OnCulpritWait, OnCulpritRevert)
 	c.within("canary.groups", float64(s.Canary.Groups), maxServers)

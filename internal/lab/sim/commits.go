@@ -154,7 +154,7 @@ func (w *run) serveRequests() {
 func (st *step) successes() (all []branch.Success) {
 	for _, r := range st.service.shown {
 		if r.outcome() == scenario.Succeeded {
-			all = append(all, branch.Success{Commit: cmp.Or(r.Release.BuiltFrom, r.Release.Commit), At: r.endedAt})
+			all = append(all, branch.Success{Commit: cmp.Or(r.Release.BuiltFrom, r.Release.Commit), At: r.endedAt, Rollout: r.Rollout})
 		}
 	}
 	return all
@@ -198,6 +198,7 @@ func (st *step) measureCommits(record *result.Record, out *result.Step) {
 	out.Floor = result.Of(float64(st.w.CommitsFloor(st.Commits)))
 	out.Commits = svc.branch.Figures(st.number, st.successes(), known.CommitByID)
 	out.SetBuilds(st.buildsBegun, int(st.buildsEnded.Load()))
+	out.WithAllCounted = svc.branch.WithAllCounted(st.number, st.successes(), st.w.Scenario.Service(svc.Name), record)
 	out.Ending, out.MostExposed = st.endings(record)
 	record.MeasureHosts(out.Commits, svc.Name, st.began, st.ended)
 	for _, r := range st.rollouts() {

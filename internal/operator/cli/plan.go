@@ -54,6 +54,8 @@ type plan struct {
 	MaxUnavailablePerRack string `json:"max_unavailable_per_rack"`
 	MayIgnore             int    `json:"may_ignore"`
 	IgnoreAfterMs         int64  `json:"ignore_after_ms"`
+	MayIgnoreSlow         int    `json:"may_ignore_slow"`
+	IgnoreSlowAfterMs     int64  `json:"ignore_slow_after_ms"`
 	// Stages is absent for a service that has none. Otherwise each has the waves, and Waves is absent.
 	Stages []stagePlan `json:"stages,omitempty"`
 	// Settings lists how the run section differs from what hosts run.
@@ -196,6 +198,7 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		p.MaxUnavailablePerRack = fleet.DescribeAmount(bound)
 	}
 	p.MayIgnore, p.IgnoreAfterMs = fleet.MayIgnore(next.Policy, p.Hosts), next.Policy.IgnoreSilent.GetAfterMs()
+	p.MayIgnoreSlow, p.IgnoreSlowAfterMs = fleet.MayIgnoreSlow(next.Policy, p.Hosts, 0), next.Policy.IgnoreSlow.GetAfterMs()
 	p.Waves = waveSizes(&api.Rollout{Policy: next.Policy, HostCount: uint32(p.Hosts)})
 	for i := range p.Waves {
 		p.Waves[i] = min(p.Waves[i], p.Hosts)
@@ -284,6 +287,9 @@ func (a *app) printPlan(p *plan) {
 	}
 	if p.IgnoreAfterMs > 0 {
 		t.addf("Silence", "up to %s out of the count after %s", count(p.MayIgnore, "host"), millis(p.IgnoreAfterMs))
+	}
+	if p.IgnoreSlowAfterMs > 0 {
+		t.addf("Slowness", "up to %s out of the count when %s behind", count(p.MayIgnoreSlow, "host"), millis(p.IgnoreSlowAfterMs))
 	}
 	if p.Canaries > 0 {
 		t.addf("Canaries", "%d more, out of the count, in %s", p.Canaries, count(p.CanaryGroups, "group"))

@@ -259,6 +259,8 @@ func rolloutFields(p *api.Policy) fields {
 		"every": func(v value) { p.EveryMs = v.millis(0) },
 		// Takes hosts that have long been silent out of the count.
 		"ignore_silent": section(&p.IgnoreSilent, ignoreSilentFields),
+		// Takes hosts that are far behind the others out of the count.
+		"ignore_slow": section(&p.IgnoreSlow, ignoreSlowFields),
 		// The most hosts that switch at once: a number, a share such as `10%`, or a section.
 		"max_unavailable": func(v value) {
 			if v.isSection() {
@@ -284,6 +286,15 @@ func ignoreSilentFields(rule *api.IgnoreSilent) fields {
 		// How long a host must have been silent; at least 10 s.
 		"after": positiveMillis(&rule.AfterMs),
 		// A number or a share, and never more than half.
+		"max": func(v value) { rule.Max = v.amount() },
+	}
+}
+
+func ignoreSlowFields(rule *api.IgnoreSlow) fields {
+	return fields{
+		// How long ago half of the hosts must have fetched the build, or started it; at least 10 s.
+		"after": positiveMillis(&rule.AfterMs),
+		// A number or a share. With the silent hosts, it is never more than half.
 		"max": func(v value) { rule.Max = v.amount() },
 	}
 }

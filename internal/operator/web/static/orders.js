@@ -7,7 +7,9 @@ import {inLastWave} from './rollouts.js';
 
 const build = id => h('code', short(id));
 const steer = action => r => ({rollout: r.id, action});
-const changeNode = action => ({host}) => ({name: host, action});
+// A subject with labels stands for all the hosts that they select, and its host says in words which those are.
+const selector = labels => ({labels: Object.fromEntries(Object.entries(labels).map(([key, anyOf]) => [key, {anyOf}]))});
+const changeNode = action => ({host, labels, areMost}) => labels ? {hosts: selector(labels), confirmed: areMost, action} : {name: host, action};
 
 const brief = release => release.build.slice(0, 8);
 
@@ -89,7 +91,9 @@ const orders = {
   },
   exclude: {
     label: 'Exclude', method: 'ChangeNode', role: 'ROLE_ADMIN', request: changeNode('ACTION_EXCLUDE'), outcome: ({host}) => host,
-    explain: ({host}) => [`No rollout of any service counts ${host}, or waits for it, until someone includes it again. It still follows its goal.`],
+    explain: ({host, areMost}) => [
+      `No rollout of any service counts ${host} from now on. An excluded host still follows its goal, and counts again once it has been away and is back.`,
+      areMost && h('b', 'Most hosts of a service are then out of the count, and its rollouts succeed on the rest alone.')].filter(Boolean),
   },
   include: {
     label: 'Include', method: 'ChangeNode', role: 'ROLE_ADMIN', request: changeNode('ACTION_INCLUDE'), outcome: ({host}) => host,

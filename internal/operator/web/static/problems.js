@@ -13,7 +13,8 @@ export const holdsUp = (problems, service) => problems.some(p => p.holdsUp?.incl
 // withCommands sets the parts of a text that are in backquotes as code. It is not for a text that quotes people.
 const withCommands = text => text.split('`').map((part, i) => i % 2 ? h('code', part) : part);
 
-function remedy({order, stage, services, hosts}, statuses) {
+function remedy({order, stage, services, hosts, exclusions}, statuses) {
+  if (order && exclusions) return h('div.buttons', exclusions.map(({hosts, ...rest}) => orderButton(order, {host: hosts, ...rest})));
   if (order && hosts) return h('div.buttons', hosts.map(host => orderButton(order, {host})));
   const status = order && statuses.find(s => s.service === services[0]);
   if (!status) return null;
