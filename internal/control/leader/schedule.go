@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/control/track"
@@ -15,13 +14,12 @@ import (
 // that its rules ask for. It is also examined now and then for no reason, so a rule that forgets to ask is late, and never wrong. That
 // is often while the service is awake, and seldom once it has fallen asleep. In a small fleet both are at every step.
 //
-// A rule that will act at a later time, with no change to its service's record or reports, must return a wait, call WakeAt, or add
-// to hasWorkInHand. The tests and explore fail on one that does not. See journal/idle-services.md.
+// A rule that will act at a later time, with no change to its service's record or reports, must say when: by a wait, by its decision's
+// AgainWithin, or by calling WakeAt. The tests and explore fail on one that does not. See journal/idle-services.md.
 
 const (
-	// The gap between two examinations of a service that is awake grows with the number of those. It stays under maxUrgentGap
-	// while hosts are trying a release or a command is waiting.
-	gapPerAwakeService, maxUrgentGap = time.Millisecond, time.Second
+	// The gap between two examinations of a service that is awake grows with the number of those, up to what its decisions have asked for.
+	gapPerAwakeService = time.Millisecond
 	// That of one that is asleep grows with all the services, and with the hosts of each.
 	gapPerService, gapPerMember, maxSleep = 2 * time.Millisecond, time.Microsecond, 10 * time.Second
 	// Reports on a large service never stop in a rollout, and each examination takes time for every host. So they are taken together.
@@ -103,7 +101,7 @@ func (c *schedule) examineDue(out *Effects) {
 	c.wakeForConditions()
 	c.Reports.DoPostponed(func(service string) bool {
 		s := c.services[service]
-		return s != nil && s.record != nil && s.isUrgent(s.record)
+		return s != nil && s.isUrgent()
 	})
 	c.wakeForHosts()
 	c.wakeForBuilds()
@@ -123,8 +121,10 @@ func (c *schedule) examineDue(out *Effects) {
 		gap := max(awakeGap, atEveryStepIfShort(s.reportGap()))
 		if s.asleep {
 			gap = untilTurn(now, sleep, i, len(c.all))
-		} else if s.isUrgent(s.record) {
-			gap = min(gap, maxUrgentGap)
+		} else if s.isUrgent() {
+			gap = min(gap, rollout.Sooner(s.againWithin, rollout.Urgently))
+		} else {
+			gap = min(gap, rollout.Sooner(s.againWithin, rollout.Leisurely))
 		}
 		if wasAsleep && !s.asleep {
 			c.awake = append(c.awake, s)
@@ -171,17 +171,15 @@ func (c *schedule) examine(out *Effects, s *service) {
 			c.WakeAt(svc.Name(), track.GiveUpAt(r))
 		}
 	}
-	busy := out.count() > effects || s.hasWorkInHand(svc)
+	busy := out.count() > effects || s.hasWorkInHand()
 	if busy && s.asleep && s.askedFor != 0 {
 		out.Overslept = append(out.Overslept, svc.Name())
 	}
 	s.asleep = !busy && c.Now() >= s.awakeUntil
 }
 
-func (s *service) isUrgent(svc *state.Service) bool {
-	triesRelease := svc.Running() != nil || len(svc.CanaryRounds) > 0
-	goesBack := svc.Turns != nil
-	return triesRelease || goesBack || s.holdsProposals || len(s.orders) > 0
+func (s *service) isUrgent() bool {
+	return s.againWithin != 0 && s.againWithin <= rollout.Urgently || s.holdsProposals || len(s.orders) > 0
 }
 
 // isDeciding reports whether a decision is on its way into the log, or from there to the hosts.
@@ -191,15 +189,9 @@ func (s *service) isDeciding(svc *state.Service) bool {
 	return proposes || publishes
 }
 
-func (s *service) hasWorkInHand(svc *state.Service) bool {
-	deciding := s.awaitsLog || s.slot.inFlight || s.waiting.What != ""
-	moving := s.isUrgent(svc) || svc.Loss != nil
-	isUnsettled := func(e *judge.Entry) bool { return e.Waits || e.OnTrial } // The train may have gone past one that is held.
-	hasCommits := len(svc.Queue()) > 0 || slices.ContainsFunc(svc.Line(), isUnsettled)
-	trying := hasCommits || svc.UnreadSinceMs != 0 || svc.Incident(api.Incident_KIND_PROGRAMS) != nil
-	doubting := len(svc.DoubtedHosts) > 0 || slices.ContainsFunc(svc.CanaryGroups, (*api.CanaryGroup).GetBorrowed)
-	watching := s.train.WatchesSoaks() || !s.Reports.HostsWithAny(svc.Name(), api.Fact_KIND_LEFT_BEHIND).IsEmpty()
-	return deciding || moving || trying || doubting || watching
+// hasWorkInHand reports whether a command is on its way, or the last decisions have asked to be made again.
+func (s *service) hasWorkInHand() bool {
+	return s.isUrgent() || s.awaitsLog || s.slot.inFlight || s.waiting.What != "" || s.againWithin != 0
 }
 
 // wakeForRecords wakes the services that the log has changed or added.

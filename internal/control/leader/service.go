@@ -41,6 +41,8 @@ type service struct {
 	decidedOn  uint64
 	// waiting is what the status shows the service to be waiting for.
 	waiting rollout.Wait
+	// againWithin is the soonest that the last decisions have asked for, or zero.
+	againWithin time.Duration
 }
 
 func newService(t *term, name string) *service {
@@ -114,7 +116,7 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 		own.Wait = cmp.Or(held, own.Wait)
 		return held.What != "" || svc.Loss != nil
 	})
-	s.waiting = own.Wait
+	s.waiting, s.againWithin = own.Wait, rollout.Sooner(own.AgainWithin, work.AgainWithin)
 	out.Challenges = slices.Concat(out.Challenges, own.Challenges, work.Challenges)
 	out.Analyses = slices.Concat(out.Analyses, own.Analyses, work.Analyses)
 

@@ -50,7 +50,11 @@ func (l *leftBehind) hear(release string, hosts *roaring.Bitmap) {
 // NameOldRelease returns the command that lets a host which can fetch nothing start the old release that it holds, or nil.
 func (t *Tracker) NameOldRelease(svc *state.Service) *api.Command {
 	l := &t.leftBehind
+	if t.Reports.HostsWithAny(svc.Name(), api.Fact_KIND_LEFT_BEHIND).IsEmpty() {
+		return nil
+	}
 	if t.Now() < l.lookAt {
+		t.WakeAt(svc.Name(), l.lookAt)
 		return nil
 	}
 	if t.Now() >= l.periodEnds {
@@ -64,5 +68,6 @@ func (t *Tracker) NameOldRelease(svc *state.Service) *api.Command {
 		}
 	}
 	l.lookAt = t.Now() + leftBehindEvery
+	t.WakeAt(svc.Name(), l.lookAt)
 	return nil
 }

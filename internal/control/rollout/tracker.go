@@ -54,6 +54,7 @@ func (t *Tracker) ObserveRollout(svc *state.Service) (isNew, justFetched bool) {
 // rollback at the deadline gives as its reason.
 func (t *Tracker) NextStep(svc *state.Service, waitingFor string) Decision {
 	d := t.progress.decide(waitingFor)
+	d.AgainWithin = Urgently
 	if d.Command.GetFail().GetCause() == api.Cause_CAUSE_VERDICT {
 		t.verdict = t.progress.recentVerdict()
 	} else if d.Command == nil {

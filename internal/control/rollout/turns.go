@@ -143,7 +143,7 @@ func (t *Term) NextTurnBack(svc *state.Service) Decision {
 
 	d := Decision{Wait: Waitf("hosts to take their turns to roll back, under rollout.max_unavailable: %d switching, %d waiting",
 		fleet.Count(switching), fleet.Count(lingering)).Until(ends)}
-	if t.turnTooSoon(svc) {
+	if d.AgainWithin = Urgently; t.turnTooSoon(svc) {
 		return d
 	}
 	chosen := t.chooseTurns(svc, svc.Spec.Policy, lingering, switching)

@@ -134,6 +134,7 @@ func (k *Canaries) Decide(svc *state.Service) (commands []*api.Command, work rol
 	if svc.Deleted {
 		return nil, work
 	}
+	work.AgainWithin = k.againWithin(svc)
 	if layout := k.newLayout(svc); layout != nil {
 		return []*api.Command{{Kind: &api.Command_GroupCanaries{GroupCanaries: layout}}}, work
 	}
@@ -170,6 +171,19 @@ func (k *Canaries) Decide(svc *state.Service) (commands []*api.Command, work rol
 		}
 	}
 	return commands, work
+}
+
+// againWithin says how soon the canaries must be looked at again. Probes, retries and rounds come after pauses.
+func (k *Canaries) againWithin(svc *state.Service) time.Duration {
+	mayBeTried := func(e *judge.Entry) bool { return e.Waits || e.OnTrial } // The train may have gone past one that is held.
+	probesHosts := len(svc.DoubtedHosts) > 0 || svc.Incident(api.Incident_KIND_PROGRAMS) != nil
+	switch {
+	case len(k.rounds) > 0:
+		return rollout.Urgently
+	case probesHosts || slices.ContainsFunc(svc.Line(), mayBeTried):
+		return rollout.Leisurely
+	}
+	return 0
 }
 
 // freeGroups returns the free groups, best first. One that has only just returned to the stable release has permits that must run

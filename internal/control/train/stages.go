@@ -85,6 +85,14 @@ func (t *Train) SoakEnds(svc *state.Service, stage int, w *api.WaitingRelease) t
 
 // StartNext decides what a service does when no rollout is running.
 func (t *Train) StartNext(svc *state.Service) rollout.Decision {
+	d := t.startSecretsOrCode(svc)
+	if len(svc.Queue()) > 0 || svc.UnreadSinceMs != 0 { // Builders and stores move these on, and do not always change the record.
+		d.AgainWithin = rollout.Leisurely
+	}
+	return d
+}
+
+func (t *Train) startSecretsOrCode(svc *state.Service) rollout.Decision {
 	secrets, goFirst := t.rotateSecrets(svc)
 	if !goFirst {
 		if code := t.startCode(svc); code.Command != nil || secrets.Command == nil && secrets.Wait.What == "" {
@@ -264,6 +272,3 @@ func (t *Train) GateMark(svc *state.Service) (mark string) {
 	}
 	return mark
 }
-
-// WatchesSoaks reports whether a release was soaking at the last call of WatchSoaks.
-func (t *Train) WatchesSoaks() bool { return len(t.soaks) > 0 }
