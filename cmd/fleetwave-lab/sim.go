@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -13,14 +12,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/sim"
 )
 
-// tuneGC trades memory for time, unless a fleet is large: 120,000 hosts keep over 10 GB alive.
-func tuneGC(all ...*scenario.Scenario) {
-	percent := 400
-	if slices.ContainsFunc(all, func(s *scenario.Scenario) bool { return len(s.Fleet.Hosts()) > 1000 }) {
-		percent = 120
-	}
-	debug.SetGCPercent(percent)
-}
+// simGCPercent trades time for memory: 120,000 hosts keep over 10 GB alive, and a rough hour about one.
+const simGCPercent = 120
 
 // addSeedFlag returns a function that reads a scenario, with the seed that the flag gives.
 func addSeedFlag(c *cobra.Command) (load func(path string) (*scenario.Scenario, error)) {
@@ -62,7 +55,7 @@ func simCommand() *cobra.Command {
 		if err := os.MkdirAll(out, 0o755); err != nil {
 			return err
 		}
-		tuneGC(s)
+		debug.SetGCPercent(simGCPercent)
 		if *trace {
 			logLevel.Set(slog.LevelDebug)
 		}

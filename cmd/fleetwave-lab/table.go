@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -24,7 +25,7 @@ func tableCommand() *cobra.Command {
 	}
 	seeds := c.Flags().UintSlice("seeds", nil, "the seeds, each of which draws another day from each file")
 	out := c.Flags().String("out", "", "the `DIR` that gets a folder for each run, with its result.json and its trace")
-	jobs := c.Flags().Uint("jobs", uint(runtime.GOMAXPROCS(0)), "how many runs to play at once")
+	jobs := c.Flags().Uint("jobs", uint(runtime.GOMAXPROCS(0)), "how many runs to play at once, each of which takes a core and up to 2 GB")
 	c.MarkFlagRequired("seeds")
 	c.MarkFlagRequired("out")
 	c.RunE = func(_ *cobra.Command, files []string) error {
@@ -38,7 +39,7 @@ func tableCommand() *cobra.Command {
 				all = append(all, s)
 			}
 		}
-		tuneGC(all...)
+		debug.SetGCPercent(simGCPercent)
 		days, results := make([]result.Day, len(all)), make([]*result.Result, len(all))
 		var runs errgroup.Group
 		runs.SetLimit(max(int(*jobs), 1))
