@@ -6585,10 +6585,17 @@ type Commit struct {
 	DroppedAfterSeq uint64 `protobuf:"varint,6100,opt,name=dropped_after_seq,json=droppedAfterSeq,proto3" json:"dropped_after_seq,omitempty"`
 	// For a dropped commit: the service has changed its source. No force push has removed it, so the new branch may well come to have it.
 	OfOtherSource bool `protobuf:"varint,6390,opt,name=of_other_source,json=ofOtherSource,proto3" json:"of_other_source,omitempty"`
-	// Until it ships: the build of this commit alone on the release that was stable, which has the position probe_base_seq and lacks the
-	// commits in probe.without. It never ships, and only shows where to look for a fault.
+	// Until it ships: the build of this commit, and of those in probe_with, on the release that was stable, which has the position
+	// probe_base_seq and lacks the commits in probe.without. It never ships. If it fails, its commits are suspects.
 	Probe        *BuildResult `protobuf:"bytes,6300,opt,name=probe,proto3" json:"probe,omitempty"`
 	ProbeBaseSeq uint64       `protobuf:"varint,6301,opt,name=probe_base_seq,json=probeBaseSeq,proto3" json:"probe_base_seq,omitempty"`
+	ProbeWith    []string     `protobuf:"bytes,9100,rep,name=probe_with,json=probeWith,proto3" json:"probe_with,omitempty"`
+	// The earlier commits without which git could not make its probe.
+	ProbeNeeds []string `protobuf:"bytes,9101,rep,name=probe_needs,json=probeNeeds,proto3" json:"probe_needs,omitempty"`
+	// When its probe has failed to build while many others did too. Those failures do not count.
+	ProbeExcused []*Stamp `protobuf:"bytes,9103,rep,name=probe_excused,json=probeExcused,proto3" json:"probe_excused,omitempty"`
+	// How many of the latest rebuilds have only changed `without`, and have let the builds that were under way go on.
+	SparedRebuilds uint32 `protobuf:"varint,9102,opt,name=spared_rebuilds,json=sparedRebuilds,proto3" json:"spared_rebuilds,omitempty"`
 	// The last builds that it had before it was built afresh. A hold covers those too.
 	FormerBuilds []string `protobuf:"bytes,6400,rep,name=former_builds,json=formerBuilds,proto3" json:"former_builds,omitempty"`
 	// Its build was made by other commands than the source now has, while it was rolling out.
@@ -6979,6 +6986,34 @@ func (x *Commit) GetProbe() *BuildResult {
 func (x *Commit) GetProbeBaseSeq() uint64 {
 	if x != nil {
 		return x.ProbeBaseSeq
+	}
+	return 0
+}
+
+func (x *Commit) GetProbeWith() []string {
+	if x != nil {
+		return x.ProbeWith
+	}
+	return nil
+}
+
+func (x *Commit) GetProbeNeeds() []string {
+	if x != nil {
+		return x.ProbeNeeds
+	}
+	return nil
+}
+
+func (x *Commit) GetProbeExcused() []*Stamp {
+	if x != nil {
+		return x.ProbeExcused
+	}
+	return nil
+}
+
+func (x *Commit) GetSparedRebuilds() uint32 {
+	if x != nil {
+		return x.SparedRebuilds
 	}
 	return 0
 }
@@ -8328,7 +8363,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
 	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\x12\x19\n" +
-	"\aoverdue\x18\xd0A \x01(\bR\aoverdue\"\xce\x0f\n" +
+	"\aoverdue\x18\xd0A \x01(\bR\aoverdue\"\xf5\x10\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -8387,7 +8422,13 @@ const file_fleet_proto_rawDesc = "" +
 	"\x11dropped_after_seq\x18\xd4/ \x01(\x04R\x0fdroppedAfterSeq\x12'\n" +
 	"\x0fof_other_source\x18\xf61 \x01(\bR\rofOtherSource\x120\n" +
 	"\x05probe\x18\x9c1 \x01(\v2\x19.fleetwave.v1.BuildResultR\x05probe\x12%\n" +
-	"\x0eprobe_base_seq\x18\x9d1 \x01(\x04R\fprobeBaseSeq\x12$\n" +
+	"\x0eprobe_base_seq\x18\x9d1 \x01(\x04R\fprobeBaseSeq\x12\x1e\n" +
+	"\n" +
+	"probe_with\x18\x8cG \x03(\tR\tprobeWith\x12 \n" +
+	"\vprobe_needs\x18\x8dG \x03(\tR\n" +
+	"probeNeeds\x129\n" +
+	"\rprobe_excused\x18\x8fG \x03(\v2\x13.fleetwave.v1.StampR\fprobeExcused\x12(\n" +
+	"\x0fspared_rebuilds\x18\x8eG \x01(\rR\x0esparedRebuilds\x12$\n" +
 	"\rformer_builds\x18\x802 \x03(\tR\fformerBuilds\x12(\n" +
 	"\x0fbuilt_otherwise\x18\x812 \x01(\bR\x0ebuiltOtherwise\x12$\n" +
 	"\runknown_needs\x18\x98C \x03(\tR\funknownNeeds\x120\n" +
@@ -8743,34 +8784,35 @@ var file_fleet_proto_depIdxs = []int32{
 	74,  // 120: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
 	75,  // 121: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
 	69,  // 122: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	89,  // 123: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	19,  // 124: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	19,  // 125: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	19,  // 126: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	73,  // 127: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	73,  // 128: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	73,  // 129: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	88,  // 130: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	88,  // 131: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 132: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 133: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 134: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 135: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	16,  // 136: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 137: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 138: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 139: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	38,  // 140: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	35,  // 141: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	38,  // 142: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	41,  // 143: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	71,  // 144: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 145: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	146, // [146:146] is the sub-list for method output_type
-	146, // [146:146] is the sub-list for method input_type
-	146, // [146:146] is the sub-list for extension type_name
-	146, // [146:146] is the sub-list for extension extendee
-	0,   // [0:146] is the sub-list for field type_name
+	19,  // 123: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
+	89,  // 124: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 125: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 126: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 127: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	73,  // 128: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	73,  // 129: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	73,  // 130: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	88,  // 131: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	88,  // 132: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 133: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 134: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 135: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 136: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	16,  // 137: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 138: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 139: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 140: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	38,  // 141: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	35,  // 142: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	38,  // 143: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	41,  // 144: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	71,  // 145: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 146: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	147, // [147:147] is the sub-list for method output_type
+	147, // [147:147] is the sub-list for method input_type
+	147, // [147:147] is the sub-list for extension type_name
+	147, // [147:147] is the sub-list for extension extendee
+	0,   // [0:147] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }

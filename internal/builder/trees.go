@@ -3,6 +3,8 @@ package builder
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -19,13 +21,49 @@ func revisionsToBuild(ctx context.Context, m *mirror, job *api.ClaimCommitRespon
 		if i > 0 {
 			leaveOut = job.ControlLeaveOut
 		}
-		revision, err := m.without(ctx, job.Service.Source, commit, leaveOut)
+		without := m.without
+		if isProbe(job) {
+			without = m.withoutRuns
+		}
+		revision, err := without(ctx, job.Service.Source, commit, leaveOut)
 		if err != nil {
 			return nil, err
 		}
 		revisions = append(revisions, revision)
 	}
 	return revisions, nil
+}
+
+// withoutRuns is like without, for the hundreds of changes that a probe lacks. It undoes each run of consecutive ones as a single change.
+// A run that conflicts is halved, until the commits that cannot be taken out are known.
+func (m *mirror) withoutRuns(ctx context.Context, src *api.Source, commit string, changes []*api.Change) (string, error) {
+	var runs [][]*api.Change
+	for i, change := range changes {
+		if i == 0 || change.Before != changes[i-1].Commit {
+			runs = append(runs, nil)
+		}
+		runs[len(runs)-1] = append(runs[len(runs)-1], change)
+	}
+	for {
+		var joined []*api.Change
+		for _, run := range runs {
+			joined = append(joined, &api.Change{Before: run[0].Before, Commit: run[len(run)-1].Commit})
+		}
+		revision, err := m.without(ctx, src, commit, joined)
+		conflicts, _ := errors.AsType[conflictsWith](err)
+		var finer [][]*api.Change
+		for i, run := range runs {
+			if half := len(run) / 2; half > 0 && slices.Contains(conflicts, joined[i].Commit) {
+				finer = append(finer, run[:half], run[half:])
+			} else {
+				finer = append(finer, run)
+			}
+		}
+		if len(finer) == len(runs) {
+			return revision, err
+		}
+		runs = finer
+	}
 }
 
 func treeOf(commit string, leaveOut []*api.Change) *api.Tree {

@@ -141,7 +141,7 @@ func (br Editor) LiftBar(by, build, reason string) {
 	br.forgetCanaryRuns(build)
 	for _, e := range br.line {
 		if e.Build == build && e.OnTrial {
-			e.Trial = judge.Free(e.Trial, e.Out && !e.Suspect(), "", br.headSeq(), br.registry.Now())
+			e.Trial = judge.Free(e.Trial, e.Out && !e.Suspect(), "", br.returnSeq(), br.registry.Now())
 		}
 	}
 	br.registry.Record(by, "lifted the bar on build %s of %s, which was not at fault: %s", fleet.Short(build), br.Name(), reason)

@@ -28,14 +28,12 @@ type Branch struct {
 	// seqOf has the newest record of each commit, by id. It may still list commits that have been forgotten.
 	seqOf map[string]uint64
 	// next is the settings that the next build gets, and nextDigest names them.
-	next       *api.Run
-	nextDigest string
-	described  *judge.Branch
-	line       judge.Line
-	agenda     []judge.Job
-	lateFault  lateFault
-	// lateProbes has, for each waiting commit whose probe has failed after its start, the bake that would show that.
-	lateProbes     map[*api.Commit]int64
+	next           *api.Run
+	nextDigest     string
+	described      *judge.Branch
+	line           judge.Line
+	agenda         []judge.Job
+	lateFault      lateFault
 	usualBuildTime time.Duration
 	// needed has the entries without whose builds the train or the search cannot go on.
 	needed    map[*judge.Entry]bool

@@ -3,6 +3,7 @@ package branch
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -313,7 +314,7 @@ func withResult(results []*api.BuildResult, kept int, latest *api.BuildResult) [
 // requeue makes the attempts at a commit that are under way obsolete.
 func (br Editor) requeue(c *api.Commit) {
 	c.Storing = ""
-	c.Rebuilds++
+	c.Rebuilds, c.SparedRebuilds = c.Rebuilds+1, 0
 	if br.Next.GetSeq() == c.Seq {
 		br.Next = nil
 	}
@@ -332,7 +333,7 @@ func (br Editor) startAfresh(c *api.Commit) {
 		}
 	}
 	c.BuiltOtherwise = false
-	c.Results, c.Revert, c.Trial, c.PossibleFixes, c.Probe = nil, nil, nil, nil, nil
+	c.Results, c.Revert, c.Trial, c.PossibleFixes, c.Probe, c.ProbeWith = nil, nil, nil, nil, nil, nil
 	br.requeue(c)
 }
 
@@ -455,7 +456,9 @@ func (br *Branch) MustPush(e *judge.Entry) bool {
 // NeedsBuilder reports whether a builder may take a job.
 func (br *Branch) NeedsBuilder(job judge.Job) bool {
 	if job.IsProbe {
-		return job.Probed.Status == judge.Unbuilt
+		return job.NeedsProbe
+	} else if job.Hedge != nil {
+		return job.HedgeResult() == nil
 	} else if job.Round == nil {
 		return br.MayBuild(job.Commit)
 	}
@@ -471,11 +474,13 @@ func (br *Branch) Job(id string) (job judge.Job, found bool) {
 	if e := br.line.Entry(br.CommitByID(commit)); ofRound {
 		job, found = e.RoundJob()
 	} else if strings.HasSuffix(id, fleet.ProbeSuffix) {
-		job, found = e.ProbeJob()
+		job, found = e.ProbeOf(id)
 	} else if e != nil {
-		job, found = e.Job(), true
+		if job, found = e.Job(), e.Job().ID() == id; !found && br.described.Slow {
+			job, found = e.HedgeOf(id)
+		}
 	}
-	return job, found && job.ID() == id
+	return job, found && (!ofRound || job.ID() == id)
 }
 
 // WantedJob returns the job with an id, if a builder may take it.
@@ -505,7 +510,10 @@ func (br *Branch) BuildJob(job judge.Job) *api.ClaimCommitResponse {
 		// Later commits wait for the first round, so that must be quick. A revert needs a second.
 		claim.WithoutSharedCache = round.Number > 1
 	} else if job.IsProbe {
-		br.describeProbe(claim)
+		br.describeProbe(claim, job)
+	}
+	if job.IsProbe || job.Hedge != nil {
+		claim.Commit.Rebuilds = math.MaxUint32 - 1 // Its upload and its failure must not pass for an attempt at the commit's own tree.
 	}
 	claim.Tree, claim.LeaveOut = proto.CloneOf(claim.Tree), changes(claim.Tree)
 	return claim

@@ -63,7 +63,7 @@ func (br *Branch) originsOf(build string) (origins []*api.Release) {
 func (br *Branch) treesBuiltInto(build string) (origins []*api.Release) {
 	for _, c := range slices.Backward(br.Commits) {
 		if c.Probe != nil && c.Probe.Build == build {
-			origins = append(origins, &api.Release{Commit: c.Id, Without: br.treeOn(c, c.ProbeBaseSeq, c.Probe.Without).Without})
+			origins = append(origins, &api.Release{Commit: c.Id, Without: br.treeOn(c, c.ProbeWith, c.ProbeBaseSeq, c.Probe.Without).Without})
 		}
 		if slices.Contains(c.FormerBuilds, build) {
 			origins = append(origins, &api.Release{Commit: c.Id})

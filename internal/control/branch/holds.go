@@ -126,7 +126,7 @@ func (br Editor) freeCommit(by string, order *api.CommitOrder) error {
 		br.awaitBranch() // As at a thaw, its fix may have been pushed just now.
 	}
 	overtaken := e.Out && e.Hold.Reason != api.Hold_REASON_SUSPECT && e.Hold.Guard == api.Hold_GUARD_UNSPECIFIED
-	e.HoldOrder, e.Trial = nil, judge.Free(e.Trial, overtaken, by, br.headSeq(), br.registry.Now())
+	e.HoldOrder, e.Trial = nil, judge.Free(e.Trial, overtaken, by, br.returnSeq(), br.registry.Now())
 	br.announceHold(e.Commit, "freed")
 	br.registry.Record(by, "freed commit %s of %s%s", fleet.Short(e.Id), br.Name(), fleet.Suffix(": ", order.Reason))
 	return nil

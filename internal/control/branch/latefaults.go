@@ -54,17 +54,6 @@ func (br *Branch) findLateFault() (fault lateFault) {
 	return fault
 }
 
-func (br *Branch) findLateProbes() map[*api.Commit]int64 {
-	bakes := map[*api.Commit]int64{}
-	for _, c := range br.Queue() {
-		isFailure := func(run *api.CanaryRun) bool { return run.Result == api.CanaryRun_RESULT_FAILED }
-		if c.Probe != nil && !Skipped(c) && slices.ContainsFunc(br.runsOf[c.Probe.Build], isFailure) {
-			bakes[c] = min(br.standing(c.Probe.Build, br.nextDigest).LongBakeMs(), br.longestBakeMs())
-		}
-	}
-	return bakes
-}
-
 // longBakeOf returns the bake of a tree that may have a late fault, or zero. One that lacks the fault's suspect leaves that to the control
 // of the suspect's round.
 func (br *Branch) longBakeOf(c *api.Commit, without []string) (ms int64) {
@@ -77,9 +66,13 @@ func (br *Branch) longBakeOf(c *api.Commit, without []string) (ms int64) {
 	}) {
 		ms = br.lateFault.bakeMs
 	}
-	for probed, bakeMs := range br.lateProbes {
-		if probed.Seq <= c.Seq && !slices.Contains(without, probed.Id) {
-			ms = max(ms, bakeMs)
+	// Where builds are slow, a fault that fails a wave costs far more than a second bake. So each commit must last through that once.
+	lacked := func(other *api.Commit) bool { return slices.Contains(without, other.Id) }
+	for _, unproven := range br.described.Unproven.ByRun {
+		if !br.described.Slow || !br.described.HasCanaries || unproven.Seq > c.Seq {
+			break
+		} else if !lacked(unproven) {
+			return max(ms, br.probeBakeMs())
 		}
 	}
 	return ms
@@ -94,7 +87,7 @@ func (br *Branch) LongBakeFor(run *api.CanaryRun) (ms int64) {
 			}
 		}
 	} else if c := br.CommitByID(run.Commit); run.Probe {
-		ms = min(probeBakes*br.Spec.Policy.BakeMs, br.longestBakeMs())
+		ms = br.probeBakeMs()
 	} else if c != nil {
 		ms = max(br.longBakeOf(c, c.Without), br.standing(run.Build, run.Settings).LongBakeMs())
 	}
@@ -106,6 +99,10 @@ func (br *Branch) LongBakeFor(run *api.CanaryRun) (ms int64) {
 
 // hasPassedTestOf reports whether a build has passed where a run has failed. An ordinary pass says nothing of what shows later.
 func (br *Branch) hasPassedTestOf(failed *api.CanaryRun, build string) bool {
-	standing, _ := br.standingSince(build, failed.Settings, 0, judge.FailedLate(failed))
+	var longMs int64
+	if judge.FailedLate(failed) {
+		longMs = failed.LongBakeMs
+	}
+	standing, _ := br.standingSince(build, failed.Settings, 0, longMs)
 	return standing.PassedIn(failed.Regions...)
 }

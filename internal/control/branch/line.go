@@ -19,6 +19,9 @@ func (br *Branch) Line() judge.Line { return br.line }
 // Agenda returns the jobs in the order in which builders, stores and canaries should serve them.
 func (br *Branch) Agenda() []judge.Job { return br.agenda }
 
+// Described returns what the judge has been told about the service.
+func (br *Branch) Described() *judge.Branch { return br.described }
+
 // window returns the commits after the stable release's position, and the last few before it.
 func (br *Branch) window() []*api.Commit {
 	return br.Commits[max(0, len(br.Commits)-len(br.Queue())-ShippedInLine):]
@@ -36,7 +39,7 @@ func (br *Branch) overtaken(c *api.Commit) bool {
 // deriveLine works out the line and the agenda from the service's record alone, and does not change the record.
 func (br Editor) deriveLine() {
 	br.usualBuildTime = br.timeBuilds()
-	br.lateFault, br.lateProbes = br.findLateFault(), br.findLateProbes()
+	br.lateFault = br.findLateFault()
 	br.described = br.describeBranch()
 	review := judge.Judge(br.described)
 	br.line, br.agenda = review.Line, review.Agenda
@@ -53,9 +56,6 @@ func (br *Branch) describeBranch() *judge.Branch {
 		Evidence: br.evidence, Find: br.CommitByID, Live: br.liveCommits(), NoCommitIsLive: br.hosts.Stable().GetCommit() == "",
 		Before: func(c *api.Commit) string { return br.Change(c).Before },
 	}
-	if br.mayProbe() {
-		b.Probe = br.probeEvidence
-	}
 	first := lists.At(br.window(), 0).GetSeq()
 	for _, c := range br.Commits {
 		if c.Seq >= first && !c.Dropped && !c.Ignored || br.overtaken(c) {
@@ -71,6 +71,11 @@ func (br *Branch) describeBranch() *judge.Branch {
 			b.IgnoredDependants = append(b.IgnoredDependants, c)
 		}
 	}
+	b.Slow = br.buildsAreSlow()
+	if b.Crowded = b.Slow && br.isCrowded(b.Commits); br.mayProbe() {
+		b.Probe, b.Probing = br.probeEvidence, b.Crowded
+	}
+	b.Unproven = br.findUnproven(b)
 	return b
 }
 
@@ -125,8 +130,11 @@ func (br Editor) showLine() {
 	for _, e := range br.line {
 		c := e.Commit
 		if !slices.Equal(c.Without, e.Lacks) {
+			spared := c.SparedRebuilds + 1
 			c.Without = e.Lacks
-			br.requeue(c)
+			if br.requeue(c); br.described.Slow {
+				c.SparedRebuilds = spared // Its former tree may now be a hedge, or its hedge its own tree.
+			}
 		}
 		failures := e.BuildFailures
 		latest := cmp.Or(e.Settled, lists.At(failures, len(failures)-1))

@@ -1,68 +1,67 @@
 package branch
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/lists"
 )
 
 // This file keeps the record of probes. judge/probes.go says what they are for.
 
-// A commit has a probe if builds take slowBuild or longer, busyCommits have come in the time of one, and there are leastProbeGroups of canaries.
 const (
-	slowBuild        = 2 * time.Minute
-	busyCommits      = 24
-	leastProbeGroups = 4
-	// probeBakes is the length of a probe's run. No train waits for it, so it can also catch what would fail only a second wave.
+	// leastProbeGroups is how many groups of canaries a service needs for probes.
+	leastProbeGroups = 3
+	// probeBakes is the length of a probe's run, so that it also catches what would fail only a second wave.
 	probeBakes = 2
-	// maxProbeReach is the most commits that a builder takes out for one.
-	maxProbeReach = 400
-	// timedBuilds is how many of the latest builds say how long one takes.
-	timedBuilds = 9
+	// If manyFailures probes fail in a row on canaries, or fail to build within nearbyCommits of one, something else may be broken.
+	manyFailures, nearbyCommits = 3, 8
+	// maxExcused is how often that may be the excuse for one probe.
+	maxExcused = 2
+	// maxProbeMembers bounds what git may add to a probe.
+	maxProbeMembers = 50
 )
 
-// UsualBuildTime returns the median time of the latest builds, or zero if there has been none.
-func (br *Branch) UsualBuildTime() time.Duration { return br.usualBuildTime }
-
-func (br *Branch) timeBuilds() time.Duration {
-	var tookMs []int64
-	for _, c := range slices.Backward(br.Commits) {
-		for _, r := range c.Results {
-			if r.Build != "" {
-				tookMs = append(tookMs, r.TookMs)
-			}
-		}
-		if len(tookMs) >= timedBuilds {
-			break
-		}
-	}
-	if slices.Sort(tookMs); len(tookMs) == 0 {
-		return 0
-	}
-	return fleet.Millis(tookMs[len(tookMs)/2])
-}
-
 func (br *Branch) mayProbe() bool {
-	return br.usualBuildTime >= slowBuild && len(br.CanaryGroups) >= leastProbeGroups && fleet.HoldsCommits(br.Spec.Source) &&
-		br.hosts.Stable() != nil && br.FrozenBecause == ""
+	return len(br.CanaryGroups) >= leastProbeGroups && fleet.HoldsCommits(br.Spec.Source) && br.hosts.Stable() != nil && br.FrozenBecause == ""
 }
 
-// probeEvidence is evidence for a commit's probe. It reports false if there is to be none, or if none can show anything.
-func (br *Branch) probeEvidence(c *api.Commit) (e judge.Evidence, wanted bool) {
+func (br *Branch) probeBakeMs() int64 {
+	return max(br.Spec.Policy.GetBakeMs(), min(probeBakes*br.Spec.Policy.GetBakeMs(), br.longestBakeMs()))
+}
+
+// ProbeRunTime returns how long the latest probe that passed has kept its canaries, or else the length of its bake.
+func (br *Branch) ProbeRunTime() time.Duration {
+	for _, run := range slices.Backward(br.CanaryRuns) {
+		if run.Probe && run.Result == api.CanaryRun_RESULT_PASSED {
+			return fleet.Millis(run.Ended.FleetMs - run.Started.FleetMs)
+		}
+	}
+	return fleet.Millis(br.probeBakeMs())
+}
+
+// findUnproven says which commits have yet to pass. Where builds are slow, only a long run counts.
+func (br *Branch) findUnproven(b *judge.Branch) judge.Unproven {
+	passed := func(run *api.CanaryRun) bool {
+		return run.Result == api.CanaryRun_RESULT_PASSED && run.Settings == br.nextDigest && (!b.Slow || run.LongBakeMs > 0)
+	}
+	return judge.FindUnproven(b.Commits, b.Live, func(build string) bool { return slices.ContainsFunc(br.runsOf[build], passed) })
+}
+
+// probeEvidence is evidence for a commit's probe. It reports false if that can show nothing.
+func (br *Branch) probeEvidence(c *api.Commit) (e judge.Evidence, stands bool) {
 	switch r := c.Probe; {
-	case r == nil:
-		return e, c.Seq <= br.ShippedSeq+maxProbeReach && br.cameInARush(c)
 	case r.Conflicts || !br.baseStands(c):
 		return e, false
 	case r.Failure != "":
-		return judge.Evidence{Status: judge.BuildFailed}, true
+		explained := br.pastIncidentExplains(api.Incident_KIND_BUILDS, r.Ended.FleetMs-r.TookMs, r.Ended.FleetMs)
+		return judge.Evidence{Status: judge.BuildFailed, BuildFailures: []*api.BuildResult{r}}, !explained
 	}
 	switch e.Canaries = br.standing(c.Probe.Build, br.nextDigest); {
-	case len(e.Canaries.Failures) > 0:
+	case len(e.Canaries.Failures) > 1 || len(e.Canaries.Failures) == 1 && !br.failedAmongMany(e.Canaries.Failures[0]):
 		e.Status = judge.Failed
 	case e.Canaries.PassedIn():
 		e.Status = judge.Passed
@@ -72,19 +71,6 @@ func (br *Branch) probeEvidence(c *api.Commit) (e judge.Evidence, wanted bool) {
 		e.Status = judge.Untried
 	}
 	return e, true
-}
-
-// cameInARush reports whether busyCommits of the service's own came in the time of one build before a commit.
-func (br *Branch) cameInARush(c *api.Commit) bool {
-	count := 0
-	for earlier := br.Commit(c.Seq - 1); earlier != nil && count < busyCommits; earlier = br.Commit(earlier.Seq - 1) {
-		if fleet.Millis(c.Seen.FleetMs-earlier.Seen.FleetMs) >= br.usualBuildTime {
-			break
-		} else if !earlier.Ignored && !earlier.Dropped {
-			count++
-		}
-	}
-	return count == busyCommits
 }
 
 // baseStands reports whether nothing has since been rolled back, left out or reverted of the release on which a commit's probe was built.
@@ -103,11 +89,12 @@ func (br *Branch) baseStands(c *api.Commit) bool {
 	return !slices.ContainsFunc(br.hosts.Stable().Without, mayBeInBase)
 }
 
-// treeOn returns the tree that has a commit alone on an earlier position, less some commits.
-func (br *Branch) treeOn(c *api.Commit, baseSeq uint64, without []string) *api.Tree {
+// treeOn returns the tree that has a commit and some others on an earlier position, which lacks some commits itself.
+func (br *Branch) treeOn(c *api.Commit, with []string, baseSeq uint64, without []string) *api.Tree {
 	tree := &api.Tree{Commit: c.Id}
 	for _, other := range br.Commits {
-		if other.Seq < c.Seq && !other.Dropped && !other.Ignored && (other.Seq > baseSeq || slices.Contains(without, other.Id)) {
+		lacked := (other.Seq > baseSeq || slices.Contains(without, other.Id)) && !slices.Contains(with, other.Id)
+		if other.Seq < c.Seq && !other.Dropped && !other.Ignored && lacked {
 			tree.Without = append(tree.Without, other.Id)
 		}
 	}
@@ -115,22 +102,86 @@ func (br *Branch) treeOn(c *api.Commit, baseSeq uint64, without []string) *api.T
 }
 
 // describeProbe turns the claim on a commit into one on its probe.
-func (br *Branch) describeProbe(claim *api.ClaimCommitResponse) {
-	claim.Tree = br.treeOn(claim.Commit, br.ShippedSeq, br.hosts.Stable().Without)
-	claim.Commit.Rebuilds = math.MaxUint32 - 1 // Its upload must not pass for an attempt at the commit's own tree.
+func (br *Branch) describeProbe(claim *api.ClaimCommitResponse, job judge.Job) {
+	var with []string
+	for seq := job.ProbeFrom; seq <= job.Seq; seq++ {
+		if e := br.line.Entry(br.Commit(seq)); e != nil && e.NeedsProbe {
+			with = append(append(with, e.Id), br.described.ProbeNeeds(e.Commit)...)
+		}
+	}
+	claim.Tree = br.treeOn(claim.Commit, with, br.ShippedSeq, br.hosts.Stable().Without)
 }
 
+// manyProbesFailToBuild reports whether so many of the commits around one have just failed that the cause is probably not in the commits.
+// To repeat a probe then takes half of the builders that its round would, and leaves the line as it is.
+func (br *Branch) manyProbesFailToBuild(c *api.Commit, sinceMs int64) bool {
+	failed := 0
+	for seq := c.Seq - min(c.Seq, nearbyCommits); seq <= c.Seq+nearbyCommits; seq++ {
+		excused, probe := br.Commit(seq).GetProbeExcused(), br.Commit(seq).GetProbe()
+		if lists.At(excused, len(excused)-1).GetFleetMs() > max(0, sinceMs) || probe.GetFailure() != "" && probe.Ended.FleetMs > sinceMs {
+			failed++
+		}
+	}
+	return failed >= manyFailures
+}
+
+// failedAmongMany reports whether many other probes have failed on canaries within half a bake of one. Such a probe runs once more.
+func (br *Branch) failedAmongMany(failure *api.CanaryRun) bool {
+	others, within := 0, br.Spec.Policy.GetBakeMs()/2
+	for _, run := range slices.Backward(br.CanaryRuns) {
+		if run.Ended.FleetMs < failure.Ended.FleetMs-within {
+			break
+		} else if run.Probe && run.Result == api.CanaryRun_RESULT_FAILED && run != failure && run.Ended.FleetMs <= failure.Ended.FleetMs+within {
+			others++
+		}
+	}
+	return others >= manyFailures
+}
+
+// ManyRunsHaveFailed reports whether so many probes have failed on canaries since the last pass that there may be an incident.
+// Probes and their rounds have no control that has passed before, so only a run of the stable release can tell.
+func (br *Branch) ManyRunsHaveFailed() bool {
+	failed := 0
+	for _, run := range slices.Backward(br.CanaryRuns) {
+		if run.Commit == "" || run.Result == api.CanaryRun_RESULT_PASSED || failed == manyFailures {
+			break
+		} else if run.Probe && run.Result == api.CanaryRun_RESULT_FAILED {
+			failed++
+		}
+	}
+	return failed == manyFailures
+}
+
+// finishProbe records a probe's build. If git could not make its tree, the next try also has the commits that could not be taken out.
 func (br *Branch) finishProbe(c *api.Commit, builder string, done *api.FinishCommitRequest, now *api.Stamp) {
-	without, base := done.Without, c.Seq-1
-	for ; base > 0 && br.Commit(base) != nil; base-- {
-		if other := br.Commit(base); len(without) > 0 && other.Id == without[len(without)-1] {
-			without = without[:len(without)-1]
-		} else if !other.Dropped && !other.Ignored {
+	lacked := map[string]bool{}
+	for _, id := range done.Without {
+		lacked[id] = true
+	}
+	needs := slices.DeleteFunc(slices.Clone(done.ConflictsWith), func(id string) bool { return !lacked[id] || slices.Contains(c.ProbeNeeds, id) })
+	if done.Conflicts && len(needs) > 0 && len(c.ProbeNeeds)+len(needs) <= maxProbeMembers {
+		c.ProbeNeeds = slices.Concat(c.ProbeNeeds, needs)
+		return
+	}
+	if done.Failure != "" && len(c.ProbeExcused) < maxExcused && br.manyProbesFailToBuild(c, now.FleetMs-done.TookMs/4) {
+		c.ProbeExcused = append(slices.Clip(c.ProbeExcused), now)
+		return
+	}
+
+	// The base is the newest commit of the tree that has shipped. Only those before it need be listed as lacking.
+	c.ProbeWith, c.ProbeBaseSeq = nil, c.Seq-1
+	for ; br.Commit(c.ProbeBaseSeq) != nil; c.ProbeBaseSeq-- {
+		other := br.Commit(c.ProbeBaseSeq)
+		if other.Dropped || other.Ignored || lacked[other.Id] {
+			delete(lacked, other.Id)
+		} else if other.Seq > br.ShippedSeq {
+			c.ProbeWith = slices.Insert(c.ProbeWith, 0, other.Id)
+		} else {
 			break
 		}
 	}
-	c.ProbeBaseSeq, c.Probe = base, &api.BuildResult{
-		Without: slices.Clone(without), Builder: builder, Ended: now, TookMs: done.TookMs, Build: done.Build,
-		Failure: fleet.Clip(done.Failure, maxSubjectBytes), Conflicts: done.Conflicts,
+	c.Probe = &api.BuildResult{
+		Without: slices.DeleteFunc(slices.Clone(done.Without), func(id string) bool { return !lacked[id] }),
+		Builder: builder, Ended: now, TookMs: done.TookMs, Build: done.Build, Failure: fleet.Clip(done.Failure, maxSubjectBytes), Conflicts: done.Conflicts,
 	}
 }

@@ -19,9 +19,10 @@ func (br *Branch) evidence(c *api.Commit, without []string, since int64) judge.E
 	if slices.Equal(without, c.Without) {
 		storing = c.Storing
 	}
-	if e.NeedsLongRun = br.longBakeOf(c, without) > 0; build != "" || storing != "" {
+	longMs := br.longBakeOf(c, without)
+	if e.NeedsLongRun = longMs > 0; build != "" || storing != "" {
 		var cleared int64
-		e.Canaries, cleared = br.standingSince(cmp.Or(build, storing), br.nextDigest, since, e.NeedsLongRun)
+		e.Canaries, cleared = br.standingSince(cmp.Or(build, storing), br.nextDigest, since, longMs)
 		e.Bar, e.ClearedMs = br.barOn(c, build), max(e.ClearedMs, cleared)
 	}
 	switch {
@@ -62,13 +63,13 @@ func (br *Branch) attemptsAt(c *api.Commit, without []string, since int64) (e ju
 
 // standing sums up the runs of a build under some settings.
 func (br *Branch) standing(build, settings string) judge.Standing {
-	s, _ := br.standingSince(build, settings, 0, false)
+	s, _ := br.standingSince(build, settings, 0, 0)
 	return s
 }
 
 // standingSince ignores failures that ended at or before a fleet time. It also returns when a pass last made up for earlier failures.
-// With long, only the pass of a long run counts.
-func (br *Branch) standingSince(build, settings string, since int64, long bool) (s judge.Standing, clearedMs int64) {
+// With longMs, only the pass of a long run counts, and that of a probe's length only if no more is asked for.
+func (br *Branch) standingSince(build, settings string, since, longMs int64) (s judge.Standing, clearedMs int64) {
 	s.Succeeded = slices.ContainsFunc(br.hosts.Good(), func(good *api.Release) bool {
 		return good.Build == build && SettingsDigest(good.Run) == settings
 	})
@@ -76,7 +77,8 @@ func (br *Branch) standingSince(build, settings string, since int64, long bool) 
 		switch {
 		case run.Settings != settings:
 			continue
-		case run.Result == api.CanaryRun_RESULT_PASSED && run.LongBakeMs == 0 && (long || slices.ContainsFunc(s.Failures, judge.FailedLate)):
+		case run.Result == api.CanaryRun_RESULT_PASSED && run.LongBakeMs == 0 && (longMs > 0 || slices.ContainsFunc(s.Failures, judge.FailedLate)):
+		case run.Result == api.CanaryRun_RESULT_PASSED && run.LongBakeMs < longMs && run.LongBakeMs == br.probeBakeMs():
 		case run.Result == api.CanaryRun_RESULT_PASSED:
 			s.PassedRegions, s.PassedMs = append(s.PassedRegions, run.Regions...), run.Ended.FleetMs
 			if s.FirstPassedMs = cmp.Or(s.FirstPassedMs, s.PassedMs); len(s.Failures) > 0 {

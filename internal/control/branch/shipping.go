@@ -79,7 +79,8 @@ func (br Editor) MarkShipped(r *api.Rollout) {
 		}
 		undone := c.RevertedWith != "" && br.CommitByID(c.RevertedBy).GetSeq() <= r.ToSeq || slices.Contains(r.Release.Without, c.Id)
 		if c.Seq <= r.ToSeq && (!c.Dropped || c.Seq == r.ToSeq) && !c.Ignored && !undone && !contents.hasDroppedRevertOf(c) {
-			c.ShippedIn, c.Shipped, c.Hold, c.Probe = r.Id, r.Ending.Ended, nil, nil
+			c.ShippedIn, c.Shipped, c.Hold = r.Id, r.Ending.Ended, nil
+			c.Probe, c.ProbeWith, c.ProbeNeeds, c.ProbeExcused = nil, nil, nil, nil
 		}
 	}
 	br.ShippedSeq = max(br.ShippedSeq, r.ToSeq)

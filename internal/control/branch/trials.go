@@ -119,7 +119,7 @@ func (br Editor) takeRuns(runs []*api.CanaryRun) {
 // becomes that tree's own.
 func (br *Branch) adoptControl(round *api.Round) {
 	for _, e := range br.line {
-		if control := round.Control; e.Build == control.EarlierBuild && e.Build != control.Build && e.Settled != nil {
+		if control := round.Control; e.Build != "" && e.Build == control.EarlierBuild && e.Build != control.Build && e.Settled != nil {
 			result := proto.CloneOf(e.Settled)
 			result.Build, result.Builder, result.Ended = control.Build, round.Builder, round.Built
 			e.Results = withResult(e.Results, br.resultsToKeep(), result)
@@ -153,7 +153,7 @@ func (br *Branch) controlRanWhereSuspectFailed(c *api.Commit) bool {
 
 func (br Editor) endRound(c *api.Commit, outcome api.Round_Outcome) {
 	wasHeld, freed := c.Trial.Held != nil, false
-	c.Trial, freed = judge.End(c.Trial, outcome, br.headSeq(), br.registry.Now())
+	c.Trial, freed = judge.End(c.Trial, outcome, br.returnSeq(), br.registry.Now())
 	round := c.Trial.Last
 	if !wasHeld && c.Trial.Held != nil && c.ShippedIn == "" {
 		br.announceHold(c, "held")
@@ -166,7 +166,7 @@ func (br Editor) endRound(c *api.Commit, outcome api.Round_Outcome) {
 	}
 	for _, other := range br.line {
 		if other.Commit != c && judge.Joined(round, other) {
-			other.Trial = judge.Free(other.Trial, other.Out && !other.Suspect(), "", br.headSeq(), br.registry.Now())
+			other.Trial = judge.Free(other.Trial, other.Out && !other.Suspect(), "", br.returnSeq(), br.registry.Now())
 			br.announceHold(other.Commit, "freed")
 		}
 	}
@@ -183,7 +183,15 @@ func (br Editor) announceHold(c *api.Commit, event string) {
 	br.Announce(fmt.Sprintf("%s-%s-%d", fleet.Short(c.Id), event, br.registry.Index()), &api.Notice{Type: "commit." + event, Commit: c.Id})
 }
 
-func (br *Branch) headSeq() uint64 { return lists.At(br.Commits, len(br.Commits)-1).GetSeq() }
+// returnSeq returns the position from which trees have a commit again that is freed now. That is the head, unless its build is slow: each
+// freed commit would begin that build again.
+func (br *Branch) returnSeq() uint64 {
+	head := lists.At(br.Commits, len(br.Commits)-1).GetSeq()
+	if br.described.Slow {
+		return head + 1
+	}
+	return head
+}
 
 // endIdleRounds ends the rounds that can no longer show anything, and reports whether there were any.
 func (br Editor) endIdleRounds() (ended bool) {
@@ -201,9 +209,27 @@ func (br Editor) endIdleRounds() (ended bool) {
 		if !e.OnTrial || outage || round.Settings != br.nextDigest || isGone(round.Suspect) || isGone(round.Control) || br.lacksLikelyFix(e) {
 			br.endRound(e.Commit, api.Round_OUTCOME_VOID)
 			ended = true
+		} else if br.controlHasSuspect(e) {
+			e.Trial = judge.Withdraw(e.Trial)
+			ended = true
 		}
 	}
 	return ended
+}
+
+// controlHasSuspect reports whether a suspect's round is still being built on a commit that has since become a suspect too. Its control
+// would probably fail, and the trees behind both suspects would have waited for it in vain.
+func (br *Branch) controlHasSuspect(e *judge.Entry) bool {
+	round := e.Trial.Open
+	if !e.Suspect() || !e.Out || round.Built != nil || round.Whole || !br.described.Probing {
+		return false
+	}
+	control := br.CommitByID(round.Control.Tree.Commit)
+	return slices.ContainsFunc(e.Lacks, func(id string) bool {
+		other := br.line.Entry(br.CommitByID(id))
+		inControl := other != nil && other.Seq <= control.GetSeq() && !slices.Contains(round.Control.Tree.Without, id)
+		return inControl && other.OnTrial && (round.OnHosts || !other.OnHosts())
+	})
 }
 
 // roundsThatGiveWay bounds the rounds that lacksLikelyFix can end, so that a stream of dependants cannot put a hold off for ever.

@@ -41,6 +41,7 @@ func (q *Queue) backsOff(now time.Duration, builder string, svc *state.Service) 
 func (q *Queue) NoteBranches(at *api.Stamp, builder string, report *api.ClaimCommitRequest) {
 	now := fleet.Millis(at.FleetMs)
 	maps.DeleteFunc(q.setbacks, func(_ string, old setbacks) bool { return now > old.at+builderSilence })
+	q.jobsOf[builder] = int(report.Jobs)
 	q.setbacks[builder] = setbacks{report.Setbacks, report.RevertSetbacks, now}
 	for _, svc := range q.state.Services() {
 		if ago, read := report.ReadMsAgo[svc.Name()]; read {

@@ -74,7 +74,7 @@ func (q *Queue) noteFinished(now time.Duration, svc *state.Service, u *uploads) 
 		var build *api.Build
 		if found && j.IsProbe {
 			build = svc.Build(j.Probe.GetBuild())
-		} else if found && j.Round == nil {
+		} else if found && j.IsOwnTree() {
 			build = svc.Build(j.Build)
 		}
 		if build != nil && build.Ready == nil && len(build.Stores) > 0 {
@@ -109,20 +109,17 @@ func (u *uploads) measure(took time.Duration) {
 	}
 }
 
-// next returns the waiting jobs that may begin now, in the order of the service's agenda.
+// next returns the waiting jobs that may begin now, most urgent first.
 func (u *uploads) next(now time.Duration, svc *state.Service) (jobs []string) {
-	room, commits := max(0, u.limit-len(u.running)), map[string]bool{}
+	var waiting []job
 	for id := range u.waiting {
-		commit, _ := judge.CommitOf(id)
-		commits[commit] = true
+		if j, found := svc.Job(id); found {
+			waiting = append(waiting, job{svc, j, id})
+		}
 	}
-	for _, j := range svc.Agenda() {
-		if !commits[j.Id] {
-			continue
-		}
-		if _, waiting := u.waiting[j.ID()]; !waiting {
-			continue
-		}
+	slices.SortFunc(waiting, func(a, b job) int { return cmp.Or(judge.CompareJobs(a.Job, b.Job), cmp.Compare(a.id, b.id)) })
+	room := max(0, u.limit-len(u.running))
+	for _, j := range waiting {
 		switch {
 		case len(jobs) > 0:
 		case now > u.changedAt+stuckUploadFactor*u.fastest:
@@ -132,7 +129,7 @@ func (u *uploads) next(now time.Duration, svc *state.Service) (jobs []string) {
 		case j.Urgency == judge.Spare && len(u.running) > 0:
 			room = 0
 		}
-		jobs = append(jobs, j.ID())
+		jobs = append(jobs, j.id)
 	}
 	return jobs[:min(len(jobs), room)]
 }

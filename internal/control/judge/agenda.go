@@ -31,9 +31,13 @@ const (
 // A Job is something to build and to try: an entry's tree, its probe, or the two trees of its open round.
 type Job struct {
 	*Entry
-	Round   *api.Round
+	Round *api.Round
+	// Hedge is the tree to build, if that is not the entry's own.
+	Hedge   *api.Tree
 	IsProbe bool
-	Urgency Urgency
+	// ProbeFrom is the seq of the oldest commit that shares a probe which has yet to be built.
+	ProbeFrom uint64
+	Urgency   Urgency
 }
 
 // ID names the job among those of its service. For a commit as it is on the branch, it is the commit's id.
@@ -41,15 +45,26 @@ func (j Job) ID() string {
 	switch {
 	case j.Round != nil:
 		return fmt.Sprintf("%s/round-%d-%s", j.Id, j.Round.Number, fleet.TreeID(j.Round.Suspect.Tree))
+	case j.IsProbe && j.ProbeFrom > 0 && j.ProbeFrom < j.Seq:
+		return fmt.Sprintf("%s/from-%d%s", j.Id, j.ProbeFrom, fleet.ProbeSuffix)
 	case j.IsProbe:
 		return j.Id + fleet.ProbeSuffix
-	case len(j.Lacks) > 0:
+	case j.Hedge != nil && len(j.Hedge.Without) > 0 || j.Hedge == nil && len(j.Lacks) > 0:
 		return j.Id + "/" + fleet.TreeID(j.Tree())
 	}
 	return j.Id
 }
 
-func (j Job) isTree() bool { return j.Round == nil && !j.IsProbe }
+// Tree returns the tree of a job that is neither a round nor a probe.
+func (j Job) Tree() *api.Tree {
+	if j.Hedge != nil {
+		return j.Hedge
+	}
+	return j.Entry.Tree()
+}
+
+// IsOwnTree reports whether the job is the entry's own tree.
+func (j Job) IsOwnTree() bool { return j.Round == nil && !j.IsProbe && j.Hedge == nil }
 
 // BuiltAt returns when a builder last finished the job, or nil.
 func (j Job) BuiltAt() *api.Stamp {
@@ -57,6 +72,8 @@ func (j Job) BuiltAt() *api.Stamp {
 		return j.Round.Built
 	} else if j.IsProbe {
 		return j.Probe.GetEnded()
+	} else if j.Hedge != nil {
+		return j.HedgeResult().GetEnded()
 	}
 	return j.Built
 }
@@ -65,6 +82,16 @@ func (j Job) BuiltAt() *api.Stamp {
 func CommitOf(job string) (commit string, round bool) {
 	commit, rest, _ := strings.Cut(job, "/")
 	return commit, strings.HasPrefix(rest, "round-")
+}
+
+// ProbeOf returns the probe of the entry that a job's ID names, whether that has yet to be built or to run.
+func (e *Entry) ProbeOf(job string) (Job, bool) {
+	if built, awaited := e.ProbeJob(); awaited || e == nil {
+		return built, awaited
+	}
+	from := e.Seq
+	_, _ = fmt.Sscanf(strings.TrimPrefix(job, e.Id), "/from-%d", &from) // Without that part, the commit is alone.
+	return e.NewProbe(from)
 }
 
 // Job returns the job of the entry's own tree.
@@ -79,7 +106,8 @@ func (e *Entry) RoundJob() (Job, bool) {
 }
 
 // agenda gives each entry its urgency, and returns the jobs in order. Among equals rounds go first, and then the newest tree.
-func (l Line) agenda() (jobs []Job) {
+func (w *walk) agenda() (jobs []Job) {
+	l := w.line
 	head, carried, takenBack := l.Head(), false, l.withRevertedCommits()
 	for _, e := range slices.Backward(l) {
 		switch spare := carried || !e.Waits; {
@@ -87,9 +115,9 @@ func (l Line) agenda() (jobs []Job) {
 			e.Urgency = Needless
 		case spare:
 			e.Urgency = Spare
-		case e == head && e.Fault == nil:
+		case e == head && e.Fault == nil && !w.Crowded:
 			e.Urgency = Newest
-		case e == head || e.Fault == nil:
+		case e == head || e.Fault == nil || w.Probing && w.mayBeAnAccident(e.Fault):
 			e.Urgency = Waiting
 		default:
 			e.Urgency = OnTopOfAFault
@@ -102,7 +130,6 @@ func (l Line) agenda() (jobs []Job) {
 			jobs = append(jobs, job)
 		}
 	}
-	jobs = append(jobs, l.followLeads()...)
 	var newestBuilt uint64
 	for _, e := range l {
 		if e.Settled.GetBuild() != "" && !e.Out {
@@ -110,12 +137,15 @@ func (l Line) agenda() (jobs []Job) {
 		}
 	}
 	for _, e := range l {
+		if e.Status == Unbuilt && e.Urgency < Spare && e.Urgency != Blocking && e.mayConflict() {
+			e.Urgency, jobs = Blocking, append(jobs, Job{Entry: e, Urgency: Blocking})
+		}
 		// A conflict may be an earlier commit's too, until a later tree without this one has been built.
 		unexplained := e.Status == Conflicting && e.Seq > newestBuilt || e.Failing() && !e.Out && !e.Fixed && !e.OnTrial && e.Fault == nil
 		if !unexplained || e.Stopped {
 			continue
 		}
-		for _, untested := range e.worthSearching() {
+		for _, untested := range w.worthSearching(e) {
 			if untested.Urgency != Blocking && !untested.Stopped {
 				untested.Urgency = Blocking
 				jobs = append(jobs, untested.Job())
@@ -138,29 +168,38 @@ func (l Line) agenda() (jobs []Job) {
 	return jobs
 }
 
-// Overtakes reports whether the job is a tree that leaves commits out, and is neither the newest nor spare.
-func (j Job) Overtakes() bool {
-	return j.isTree() && j.Urgency == Waiting && len(j.Lacks) > 0 && j.Fault == nil
+// CompareJobs puts the more urgent job first. Among equals that is a round, then the newest tree, and then the oldest probe.
+func CompareJobs(a, b Job) int {
+	rank := func(j Job) (kind int, seq int64) {
+		switch {
+		case j.Round != nil:
+			return 0, int64(j.Seq)
+		case j.IsProbe:
+			return 2, int64(j.Seq)
+		}
+		return 1, -int64(j.Seq)
+	}
+	kindA, seqA := rank(a)
+	kindB, seqB := rank(b)
+	return cmp.Or(cmp.Compare(a.Urgency, b.Urgency), cmp.Compare(kindA, kindB), cmp.Compare(seqA, seqB))
 }
 
-// ForBuilders returns an agenda in which the oldest trees that overtake go first. Those after the next fault will be built once more anyway.
-func ForBuilders(agenda []Job) []Job {
-	jobs := slices.Clone(agenda)
-	sortOvertaking(jobs, func(a, b Job) int { return cmp.Compare(a.Seq, b.Seq) })
-	return jobs
+// overtakes reports whether the job is a tree that leaves commits out, and is neither the newest nor spare.
+func (j Job) overtakes() bool {
+	return j.IsOwnTree() && j.Urgency == Waiting && len(j.Lacks) > 0 && j.Fault == nil
 }
 
 // sortOvertaking sorts the trees that overtake, and leaves the other jobs in their places.
 func sortOvertaking(jobs []Job, compare func(a, b Job) int) {
 	var trees []Job
 	for _, j := range jobs {
-		if j.Overtakes() {
+		if j.overtakes() {
 			trees = append(trees, j)
 		}
 	}
 	slices.SortStableFunc(trees, compare)
 	for i, j := range jobs {
-		if j.Overtakes() {
+		if j.overtakes() {
 			jobs[i], trees = trees[0], trees[1:]
 		}
 	}

@@ -14,6 +14,7 @@
 // A hold can be undone and nobody waits for it, so it may be quick. A revert cannot, and nobody waits for that either, so it is slow.
 // Some commits are never left out (guard.go). They have the same trial, and the train waits for them.
 //
-// agenda.go puts the line's trees and the rounds in the order in which builders and canaries should serve them. On a busy branch with
-// slow builds, probes.go tells it where to look first.
+// On a busy branch with slow builds, a commit is also a suspect if it fails alone on the stable release (probes.go). Many can be at once.
+//
+// agenda.go says how urgent each tree and each round is. Package planner chooses among the trees that are not urgent.
 package judge

@@ -52,16 +52,20 @@ type Entry struct {
 	// Next is the round that it should have next, or nil.
 	Next *Wanted
 
-	// HasProbe means that it is to be tried alone on the stable release, and Probed is what that has shown.
-	HasProbe bool
-	Probed   Evidence
-	// isLead means that its probe has failed, and that its tree and its parent's are being tried for that reason.
-	isLead bool
+	// NeedsProbe means that it may be tried on the stable release, and that no such probe has been built. Probed is what its own has shown.
+	NeedsProbe bool
+	Probed     Evidence
+	// probeAwaited means that its own probe has yet to run, and probePending that some probe may yet say something about it.
+	probeAwaited, probePending bool
 
 	// failure is the evidence that made it a suspect. For a commit that was returning, that is about a later tree.
 	failure Evidence
+	// recurred means that a later tree has inherited its failure, and has failed to build too.
+	recurred bool
 	// returnsAt is the first position whose tree may have it again, if it is out only until then.
 	returnsAt uint64
+	// leftOut has the entries of the commits in Lacks, if it is in the line.
+	leftOut []*Entry
 	// returning has the commits that its tree is the first to have again.
 	returning []*Entry
 	// roundUrgency is that of its open or next round.

@@ -36,8 +36,11 @@ type Branch struct {
 	// Evidence sums up what is known of a commit's tree without some earlier commits. It ignores the failures that ended at or before
 	// a fleet time.
 	Evidence func(c *api.Commit, without []string, sinceMs int64) Evidence
-	// Probe returns what a commit's probe has shown, and whether it is to have one. It is nil if no commit is.
+	// Probe returns what a commit's probe has shown, or false if it can show nothing. It is nil if the service can have no probes.
 	Probe func(*api.Commit) (Evidence, bool)
+	// Slow means that builds are, Crowded that many commits have come in the time of one, and Probing that new ones get probes for that reason.
+	Slow, Crowded, Probing bool
+	Unproven               Unproven
 	// Live reports whether the stable or the rolling release has a commit.
 	Live func(*api.Commit) bool
 	// Find returns any commit that is remembered, or nil.

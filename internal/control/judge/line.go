@@ -22,7 +22,7 @@ func Judge(b *Branch) Review {
 		w = newWalk(b, math.MaxUint64, false)
 	}
 	head := w.line.Head()
-	if slices.ContainsFunc(w.out, func(e *Entry) bool { return e.returnsAt > head.seq() }) && !w.restsOnItsRun(head) {
+	if slices.ContainsFunc(w.out, func(e *Entry) bool { return e.returnsAt > head.seq() }) && !w.restsOnItsRun(head) && !w.shipsFirst(head) {
 		// The commit with which another was to return has been left out itself. On a quiet branch no later one would come.
 		w = newWalk(b, head.seq(), w.maySuspectFirst)
 	}
@@ -34,7 +34,12 @@ func Judge(b *Branch) Review {
 		}
 	}
 	w.readProbes()
-	return Review{Line: w.line, Agenda: w.line.agenda()}
+	return Review{Line: w.line, Agenda: w.agenda()}
+}
+
+// shipsFirst reports whether the head is on its way to the train, and would take long to build again with a commit that returns.
+func (w *walk) shipsFirst(head *Entry) bool {
+	return w.Slow && head != nil && head.MayShip() && head.Fault == nil && !w.Live(head.Commit) && (head.awaitsResult() || head.Status == Passed)
 }
 
 // restsOnItsRun reports whether an entry is the head only because its unfinished run makes a suspect of the next. If a commit returned in
@@ -61,6 +66,8 @@ type walk struct {
 	partial    []partialRevert
 	// maySuspectFirst means that a commit with no tree before it can be a suspect.
 	maySuspectFirst bool
+	// accused has, by id, the commits that failed probes point at.
+	accused map[string]Evidence
 
 	line Line
 	// out has the commits that the next tree lacks, oldest first. Those that await their revert's position have no Hold.
@@ -73,7 +80,7 @@ type walk struct {
 }
 
 func newWalk(b *Branch, lastReturn uint64, maySuspectFirst bool) *walk {
-	w := &walk{Branch: b, lastReturn: lastReturn, partial: b.partialReverts(), maySuspectFirst: maySuspectFirst}
+	w := &walk{Branch: b, lastReturn: lastReturn, partial: b.partialReverts(), maySuspectFirst: maySuspectFirst, accused: b.accusedByProbes()}
 	for _, c := range b.Commits {
 		if b.Live(c) {
 			w.tip = c.Seq
@@ -178,7 +185,7 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 		return
 	}
 	if !e.OnTrial && len(needed)+len(e.RevertedNeeds) == 0 {
-		e.OnTrial = w.beginsAFault(e) || guard == unguarded && (w.beginsALateFault(e, later) || w.beginsTheBranchBadly(e, later))
+		e.OnTrial = w.beginsAFault(e) || guard == unguarded && (w.suspectByProbe(e) || w.beginsALateFault(e, later) || w.beginsTheBranchBadly(e, later))
 	}
 	returnsAt := min(c.Trial.GetReturnsAt(), w.lastReturn)
 	switch {
@@ -207,7 +214,7 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 		e.Stopped = e.Stopped || lacked.Hold.GetGuard() != unguarded
 	}
 	e.AwaitsRevert = w.revertLackedBy(e)
-	w.out = lacking
+	w.out, e.leftOut = lacking, lacking
 	w.join(e)
 }
 
@@ -272,6 +279,9 @@ func (w *walk) join(e *Entry) {
 		}
 		w.faults = append(w.faults, e)
 	}
+	if e.Fault != nil && e.Status == BuildFailed {
+		e.Fault.recurred = true
+	}
 	w.line, w.parent, w.clearedMs = append(w.line, e), e, e.ClearedMs
 }
 
@@ -292,11 +302,19 @@ func (w *walk) beginsAFault(e *Entry) bool {
 	if slices.ContainsFunc(w.out, func(out *Entry) bool { return out.Seq > p.Seq && out.HoldReason() == api.Hold_REASON_SUSPECT }) {
 		return false
 	}
+	// Probes stand in for the tree before it, if every other commit has passed one. If this commit has, they speak for it.
+	onlyUnproven := false
+	if w.Probing && e.Failing() {
+		unproven := w.Unproven.in(e)
+		if onlyUnproven = len(unproven) == 1 && unproven[0] == e.Commit; len(unproven) > 0 && !onlyUnproven {
+			return false
+		}
+	}
 	switch e.Status {
 	case BuildFailed:
-		return !w.BuiltElsewhere && p.Status >= Untried
+		return !w.BuiltElsewhere && (p.Status >= Untried || onlyUnproven)
 	case Failed:
-		return !w.Outage && !w.belowFloor(p.Commit) && p.doesWell()
+		return !w.Outage && !w.belowFloor(p.Commit) && (p.doesWell() || onlyUnproven)
 	}
 	return false
 }

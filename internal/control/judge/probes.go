@@ -1,21 +1,72 @@
 package judge
 
-import "slices"
+import (
+	"slices"
 
-// When builds are slow and commits many, each fault hides the next, and there are too few builders to search all the trees behind it
-// again. So on such a branch each commit has a probe: it is built and run once, alone on the stable release.
-//
-// A probe may fail only because its commit needs an earlier one. So it accuses nobody and clears nobody. It says which two trees of the
-// line to try first, and the usual rules judge those. See journal/thirty-minutes.md.
-
-const (
-	// maxLeads is how many failed probes are followed up at once, the oldest first.
-	maxLeads = 4
-	// searchedBesideProbes is how many trees a bisection takes at once while probes may yet give the answer.
-	searchedBesideProbes = 7
+	"github.com/fleetwave/fleetwave/api"
 )
 
-// readProbes says which commits are to have a probe, and what each has shown. None overtakes a commit that no tree may lack.
+// When builds are slow and commits many, each fault hides the next. So on such a branch each commit has a probe: it is built and run on
+// the stable release, alone or with a few others. Probes do not depend on each other, so any number of faults show at once.
+//
+// A probe that fails makes a suspect, and no more than that: it may have failed by accident, or for lack of an earlier commit. The
+// suspect's round is made in its place on the branch, at once, and only that can have it held. See journal/planner.md.
+
+// searchedBesideProbes is how many trees a search takes at once while builders also have probes to make.
+const searchedBesideProbes = 15
+
+// probeMembers returns the ids of the commits that a commit's probe adds to its base.
+func probeMembers(c *api.Commit) []string { return append(slices.Clip(c.ProbeWith), c.Id) }
+
+// accusedByProbes returns, by id, the commits that failed probes point at, each with that failure.
+func (b *Branch) accusedByProbes() map[string]Evidence {
+	accused := map[string]Evidence{}
+	for _, c := range b.Commits {
+		if b.Probe == nil || c.Probe == nil || b.Live(c) {
+			continue
+		}
+		probe, stands := b.Probe(c)
+		// A commit that it needs may have had a probe of its own. Those that only share this one are accused together.
+		explains := func(id string) bool {
+			_, isAccused := accused[id]
+			member := b.Find(id)
+			return member.GetProbe() != nil && (isAccused || member.Trial.GetHeld() != nil)
+		}
+		if !stands || !probe.Failing() || probe.Status == Failed && b.Outage || slices.ContainsFunc(c.ProbeWith, explains) {
+			continue
+		}
+		for _, id := range probeMembers(c) {
+			member := b.Find(id)
+			if member != nil && listed(b.Unproven.before(probe.Status), member) && probe.FirstFailure().FleetMs > member.Trial.GetFreed().GetFleetMs() {
+				accused[id] = probe
+			}
+		}
+	}
+	return accused
+}
+
+// suspectByProbe reports whether a failed probe makes a suspect of an entry, and if so takes that failure for its own.
+func (w *walk) suspectByProbe(e *Entry) bool {
+	failure, isAccused := w.accused[e.Id]
+	if !isAccused || e.Parent == nil || e.Seq < w.tip {
+		return false
+	}
+	// If git cannot make its tree, it needs a commit that is left out, and can have no round. A try at that tree shows which.
+	side := e.Trial.GetLast().GetSuspect()
+	conflicted := side.GetResult() == api.CanaryRun_RESULT_CANCELLED && side.Build == "" && slices.Equal(side.Tree.Without, e.Lacks)
+	if e.Status == Unbuilt && (conflicted || e.mayConflict()) {
+		return false
+	}
+	e.failure = failure
+	return true
+}
+
+// mayConflict reports whether an entry's tree lacks a commit without which git could not make its probe.
+func (e *Entry) mayConflict() bool {
+	return slices.ContainsFunc(e.ProbeNeeds, func(id string) bool { return slices.Contains(e.Lacks, id) })
+}
+
+// readProbes says which commits may have a probe, and which probes are awaited. None overtakes a commit that no tree may lack.
 func (w *walk) readProbes() {
 	if w.Probe == nil || w.ShippedSeq < w.Floor {
 		return
@@ -23,57 +74,84 @@ func (w *walk) readProbes() {
 	for _, e := range w.line {
 		switch {
 		case !e.Waits:
-		case e.InOrder || e.MayHaveLiveChange || e.Stopped:
+		case e.InOrder || e.MayHaveLiveChange || e.Stopped || e.Seq > w.ShippedSeq+MaxProbeReach:
 			return
-		case e.Out || e.OnTrial || e.AwaitsRevert != "" || e.Trial.GetFreed() != nil || w.Live(e.Commit) || len(e.DependsOn)+len(e.Reverts) > 0:
-		default:
-			e.Probed, e.HasProbe = w.Probe(e.Commit)
+		case e.Probe != nil:
+			w.readProbe(e)
+		case !e.Out && !e.OnTrial && e.AwaitsRevert == "" && len(e.Reverts) == 0 && listed(w.Unproven.ByRun, e.Commit):
+			e.NeedsProbe = !slices.ContainsFunc(w.ProbeNeeds(e.Commit), w.mustStayOutOfProbes)
+			e.probePending = e.NeedsProbe
 		}
 	}
 }
 
-// ProbeJob returns the job of the entry's probe, if its result is awaited.
+// MaxProbeReach is the most commits that a builder takes out for a probe.
+const MaxProbeReach = 400
+
+func (w *walk) readProbe(e *Entry) {
+	var stands bool
+	e.Probed, stands = w.Probe(e.Commit)
+	isUnproven := func(id string) bool { return w.Find(id) != nil && listed(w.Unproven.ByRun, w.Find(id)) }
+	members := probeMembers(e.Commit)
+	e.probeAwaited = stands && e.Probed.awaitsResult() && slices.ContainsFunc(members, isUnproven) && !slices.ContainsFunc(members, w.mustStayOutOfProbes)
+	for _, id := range members {
+		if member := w.line.Entry(w.Find(id)); member != nil && member.Probe == nil || member == e {
+			member.NeedsProbe, member.probePending = false, e.probeAwaited
+		}
+	}
+}
+
+// mustStayOutOfProbes reports whether a commit is left out of the line, or is the revert of one that is.
+func (w *walk) mustStayOutOfProbes(id string) bool {
+	c := w.Find(id)
+	e := w.line.Entry(c)
+	return c == nil || !w.Live(c) && !c.Ignored && (e == nil || e.Out || e.OnTrial || len(e.Reverts) > 0)
+}
+
+// ProbeNeeds returns the ids of the commits after the stable release that a commit's probe must have too, because git or a trailer says so.
+func (b *Branch) ProbeNeeds(c *api.Commit) []string {
+	if len(c.ProbeNeeds)+len(c.DependsOn) == 0 {
+		return nil
+	}
+	needing, needs := []*api.Commit{c}, []string(nil)
+	for _, other := range slices.Backward(b.Commits) {
+		isNeeded := func(by *api.Commit) bool { return slices.Contains(by.ProbeNeeds, other.Id) || b.DependsOn(by, other) }
+		if other.Seq < c.Seq && other.ShippedIn == "" && slices.ContainsFunc(needing, isNeeded) {
+			needing, needs = append(needing, other), append(needs, other.Id)
+		}
+	}
+	return needs
+}
+
+// ProbeJob returns the job of the entry's probe, if that has been built and its run is awaited.
 func (e *Entry) ProbeJob() (Job, bool) {
-	if e == nil || !e.HasProbe || !e.Probed.awaitsResult() || e.Status == Passed || e.Urgency >= Spare {
+	if e == nil || !e.probeAwaited {
 		return Job{}, false
 	}
 	return Job{Entry: e, IsProbe: true, Urgency: Waiting}, true
 }
 
-// ProbeStandsIn reports whether the job is a tree that need not be begun, unless it is the head.
-func (j Job) ProbeStandsIn() bool {
-	return j.HasProbe && j.isTree() && j.Status == Unbuilt && j.Urgency != Blocking && len(j.returning) == 0 && (j.Fault == nil || !j.Fault.OnTrial)
-}
-
-// followLeads puts first the trees that would show whether failed probes are right. It returns their jobs.
-func (l Line) followLeads() (jobs []Job) {
-	leads := 0
-	for _, e := range l {
-		isOpen := func(tree *Entry) bool {
-			return tree.Status == Unbuilt || e.Probed.Status == Failed && tree.awaitsResult()
-		}
-		if leads == maxLeads || !e.Probed.Failing() || e.Parent == nil || e.Urgency >= Spare || !isOpen(e) && !(e.Failing() && isOpen(e.Parent)) {
-			continue
-		}
-		leads, e.isLead = leads+1, true
-		for _, tree := range []*Entry{e, e.Parent} {
-			if isOpen(tree) && tree.Urgency != Blocking && !tree.Stopped {
-				tree.Urgency = Blocking
-				jobs = append(jobs, tree.Job())
-			}
-		}
+// NewProbe returns the job of a probe that has the commits from a seq up to the entry's, if the entry needs one.
+func (e *Entry) NewProbe(from uint64) (Job, bool) {
+	if e == nil || !e.NeedsProbe || from > e.Seq {
+		return Job{}, false
 	}
-	return jobs
+	return Job{Entry: e, IsProbe: true, ProbeFrom: from, Urgency: Waiting}, true
 }
 
-// worthSearching returns those entries of a failing one's suspicion that are to be tried now.
-func (e *Entry) worthSearching() []*Entry {
+// worthSearching returns the entries whose trees are to be tried now, to find where a failing entry's fault began.
+func (w *walk) worthSearching(e *Entry) []*Entry {
 	untested := e.suspicion()
-	switch {
-	case e.isLead || slices.ContainsFunc(untested, func(other *Entry) bool { return other.isLead }):
-		return nil
-	case slices.ContainsFunc(untested, func(other *Entry) bool { _, awaited := other.ProbeJob(); return awaited }):
-		return untested[:min(len(untested), searchedBesideProbes)]
+	if !w.Probing {
+		return untested
 	}
-	return untested
+	switch unproven := w.Unproven.in(e); {
+	case e.Status == Conflicting: // Git finds a conflict at once, so there is nothing to gain by building side by side.
+		untested = slices.DeleteFunc(untested, func(other *Entry) bool { return other != e.Parent })
+	case len(unproven) > 0:
+		untested = slices.DeleteFunc(untested, func(other *Entry) bool { return other.probePending || !listed(unproven, other.Commit) })
+	case w.mayBeAnAccident(e):
+		return nil
+	}
+	return untested[:min(len(untested), searchedBesideProbes)]
 }

@@ -56,9 +56,9 @@ func Outcome(round *api.Round) api.Round_Outcome {
 	return api.Round_OUTCOME_UNSPECIFIED
 }
 
-// End returns a trial whose open round has ended, and whether that frees the commit and those that joined it. headSeq is the
-// newest position on the branch.
-func End(trial *api.Trial, outcome api.Round_Outcome, headSeq uint64, now *api.Stamp) (t *api.Trial, freed bool) {
+// End returns a trial whose open round has ended, and whether that frees the commit and those that joined it. returnsAt is as
+// for Free.
+func End(trial *api.Trial, outcome api.Round_Outcome, returnsAt uint64, now *api.Stamp) (t *api.Trial, freed bool) {
 	t = copyOf(trial)
 	round := t.Open
 	round.Outcome, round.Ended, t.Last, t.Open = outcome, now, round, nil
@@ -70,7 +70,7 @@ func End(trial *api.Trial, outcome api.Round_Outcome, headSeq uint64, now *api.S
 	case outcome == api.Round_OUTCOME_PASSED:
 		t.Passes, t.PassedInARow, t.LostInARow = t.Passes+1, t.PassedInARow+1, 0
 		if t.Held == nil || t.PassedInARow >= passesToFree || round.MayBeFixed {
-			return Free(t, t.Held != nil, "", headSeq, now), true
+			return Free(t, t.Held != nil, "", returnsAt, now), true
 		}
 	case outcome == api.Round_OUTCOME_LOST:
 		if round.OnLoneCanary != t.LastLost.GetOnLoneCanary() && len(t.LostOn) < 2 {
@@ -88,13 +88,20 @@ func End(trial *api.Trial, outcome api.Round_Outcome, headSeq uint64, now *api.S
 	return t, false
 }
 
+// Withdraw returns a trial as it was before its open round, which has shown nothing and is to be begun again on other trees.
+func Withdraw(trial *api.Trial) *api.Trial {
+	t := copyOf(trial)
+	t.Open = nil
+	return t
+}
+
 // Free returns the trial of a commit that has been freed, by an operator unless by is empty. If trees have been allowed to overtake
-// it, it returns at the head, so that none of those has to be built again.
-func Free(trial *api.Trial, overtaken bool, by string, headSeq uint64, now *api.Stamp) *api.Trial {
+// it, it returns at returnsAt, which is the head or just after it, so that none of those has to be built again.
+func Free(trial *api.Trial, overtaken bool, by string, returnsAt uint64, now *api.Stamp) *api.Trial {
 	t := copyOf(trial)
 	t.Held, t.Open, t.LostInARow, t.Freed, t.FreedBy = nil, nil, 0, now, by
 	if t.Overtaken = 0; overtaken {
-		t.ReturnsAt = headSeq
+		t.ReturnsAt = returnsAt
 	}
 	return t
 }

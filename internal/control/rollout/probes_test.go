@@ -3,56 +3,254 @@ package rollout_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// newBusyWorld returns a fleet whose last build took five minutes, and in which the commits c1 to c70 are waiting.
-func newBusyWorld(t *testing.T, inOrder string) *world {
-	w := newWorldOf(t, 12)
-	w.buildTookMs, w.Svc().CommitByID("base").Results[0].TookMs = 300_000, 300_000
-	for i := range 70 {
-		id := fmt.Sprint("c", i+1)
-		w.push(&api.Commit{Id: id, InOrder: id == inOrder})
-	}
-	return w
+// slowBuild is short, so that the tests are. It is the least at which commits get probes.
+const slowBuild = 20 * time.Second
+
+// A farm is a world whose builds take time, on builders that have two jobs each.
+type farm struct {
+	*world
+	builders int
+	running  []*farmJob
+	begun    []*api.ClaimCommitResponse
 }
 
-func TestAProbeLeadsStraightToAFault(t *testing.T) {
-	w := newBusyWorld(t, "")
-	w.failsToBuild = func(t tree) bool { return t.has("c50") }
-	w.runUntil("a suspect", func() bool { return w.Entry("c50").OnTrial })
-	for _, c := range w.Svc().Queue() {
-		if len(c.Results) > 0 && c.Id != "c49" && c.Id != "c50" && c.Seq > 25 {
-			t.Errorf("the search has built %s", c.Id)
+type farmJob struct {
+	*api.ClaimCommitResponse
+	builder string
+	ends    time.Duration
+}
+
+func newFarm(t *testing.T, builders int) *farm {
+	f := &farm{world: newWorldOf(t, 24), builders: builders}
+	f.buildTookMs, f.Svc().CommitByID("base").Results[0].TookMs = slowBuild.Milliseconds(), slowBuild.Milliseconds()
+	f.afterStep = func() {
+		if f.watch(); f.Time%(time.Second/2) < step {
+			f.work()
+			f.revert()
+		}
+	}
+	return f
+}
+
+func (f *farm) work() {
+	busy := map[string]int{}
+	f.running = slices.DeleteFunc(f.running, func(j *farmJob) bool {
+		if !f.leader.ExtendClaim(f.Stamp(), j.builder, service, j.Job) {
+			return true
+		} else if f.Time < j.ends {
+			busy[j.builder]++
+			return false
+		}
+		f.finish(j.builder, j.ClaimCommitResponse)
+		return true
+	})
+	for i := range 2 * f.builders {
+		builder := fmt.Sprint("builder-", i%f.builders)
+		if f.leader.NoteBranches(f.Stamp(), builder, &api.ClaimCommitRequest{Jobs: 2}); busy[builder] == 2 {
+			continue
+		}
+		if job := f.leader.Claim(f.Stamp(), builder); job != nil {
+			ends := f.Time + slowBuild
+			if f.conflicts(job) {
+				ends = f.Time
+			}
+			busy[builder]++
+			f.running, f.begun = append(f.running, &farmJob{job, builder, ends}), append(f.begun, job)
 		}
 	}
 }
 
-func TestAProbeThatLacksWhatItsCommitNeedsAccusesNobody(t *testing.T) {
-	w := newBusyWorld(t, "")
-	w.failsToBuild = func(t tree) bool { return t.has("c40") && !t.has("c39") }
-	w.failsWhen(func(t tree) bool { return t.has("c45") && !t.has("c44") })
+// rush merges the commits c1 to cN, one a second. Those at some positions get other ids.
+func (f *farm) rush(n int, ids map[int]string) {
+	for i := 1; i <= n; i++ {
+		if id, named := ids[i]; named {
+			f.merge(id)
+		} else {
+			f.merge(fmt.Sprint("c", i))
+		}
+		f.runFor(time.Second)
+	}
+}
+
+func (f *farm) probesOf(id string) (probes []tree) {
+	for _, job := range f.begun {
+		if t := f.treeAt(job.Tree.Commit, job.LeaveOut); strings.HasSuffix(job.Job, fleet.ProbeSuffix) && t.has(id) {
+			probes = append(probes, t)
+		}
+	}
+	return probes
+}
+
+// wantHeld checks which commits have lost a round.
+func (f *farm) wantHeld(want string) {
+	f.T.Helper()
+	var held []string
+	for _, c := range f.Svc().Commits {
+		if c.Trial.GetLosses() > 0 {
+			held = append(held, c.Id)
+		}
+	}
+	if strings.Join(held, " ") != want {
+		f.T.Errorf("%v have lost a round, and not %q", held, want)
+	}
+}
+
+// One after another, four faults would take four builds and runs, and one more to ship the rest.
+func TestFaultsThatHideEachOtherAreFoundAtOnce(t *testing.T) {
+	f := newFarm(t, 20)
+	f.failsToBuild = func(t tree) bool { return t.has("broken1") || t.has("broken2") }
+	f.rush(20, map[int]string{11: "broken1", 12: "bad1", 14: "broken2", 16: "bad2"})
+	lastMerge := f.Time
+	f.untilShipped("c20")
+	if took := f.Time - lastMerge; took > 2*slowBuild+8*canaryBake || len(f.live()) != 17 {
+		t.Errorf("after %v, %v is live", took, f.live())
+	}
+	f.wantHeld("broken1 bad1 broken2 bad2")
+}
+
+func TestNothingOvertakesASuspectBeforeItHasLostARound(t *testing.T) {
+	f := newFarm(t, 20)
+	f.watch = func() {
+		if slices.Contains(f.Svc().Running().GetRelease().GetWithout(), "bad") && f.Svc().CommitByID("bad").Trial.GetLosses() == 0 {
+			t.Fatal("a release lacks it")
+		}
+	}
+	f.rush(16, map[int]string{12: "bad"})
+	f.untilShipped("c16")
+}
+
+func TestAProbeThatLacksWhatItsCommitNeedsHasNobodyHeld(t *testing.T) {
+	f := newFarm(t, 20)
+	f.failsToBuild = func(t tree) bool { return t.has("c12") && !t.has("c11") }
+	f.failsWhen(func(t tree) bool { return t.has("c15") && !t.has("c14") })
 	probed := false
-	w.watch = func() { probed = probed || w.Svc().CommitByID("c40").Probe.GetFailure() != "" }
-	w.untilShipped("c70")
-	if !probed || len(w.live()) != 71 || slices.ContainsFunc(w.Svc().Commits, func(c *api.Commit) bool { return c.Trial != nil }) {
-		t.Errorf("%v is live, and a probe has failed: %v", w.live(), probed)
+	f.watch = func() {
+		probed = probed || f.Svc().CommitByID("c12").GetProbe().GetFailure() != ""
+		if without := f.Svc().Running().GetRelease().GetWithout(); len(without) > 0 {
+			t.Fatalf("a release lacks %v", without)
+		}
+	}
+	f.rush(20, nil)
+	if f.untilShipped("c20"); !probed || len(f.live()) != 21 {
+		t.Errorf("%v is live, and a probe has failed: %v", f.live(), probed)
+	}
+	f.wantHeld("")
+}
+
+func TestAProbeGetsWhatGitOrATrailerSaysThatItsCommitNeeds(t *testing.T) {
+	f := newFarm(t, 20)
+	f.needs = map[string]string{"c12": "c10"}
+	f.rush(12, nil)
+	f.push(&api.Commit{Id: "dependant", DependsOn: []string{"c12"}})
+	f.runFor(10 * time.Second)
+	last := func(probes []tree) string { return strings.Join(probes[len(probes)-1], " ") }
+	if got := last(f.probesOf("dependant")); got != "base c10 c12 dependant" {
+		t.Errorf("its probe has %s", got)
+	}
+}
+
+func TestABuildThatFailsByAccidentCancelsNoTreeThatHasItsCommit(t *testing.T) {
+	f := newFarm(t, 20)
+	f.failsToBuild = func(t tree) bool { return slices.Equal(t, tree{"base", "c12"}) }
+	var withIt []*farmJob
+	f.watch = func() {
+		if withIt == nil && f.Svc().CommitByID("c12").GetProbe() != nil {
+			withIt = slices.DeleteFunc(slices.Clone(f.running), func(j *farmJob) bool {
+				return j.Control != "" || !f.treeAt(j.Tree.Commit, j.LeaveOut).has("c12")
+			})
+		}
+	}
+	f.rush(24, nil)
+	f.untilShipped("c24")
+	for _, j := range withIt {
+		if _, built := f.trees[statetest.BuildID(strings.Join(f.treeAt(j.Tree.Commit, j.LeaveOut), " "))]; !built {
+			t.Errorf("job %s was given up", j.Job)
+		}
+	}
+	if f.wantHeld(""); len(withIt) == 0 {
+		t.Error("no tree with it was under way")
+	}
+}
+
+func TestCommitsThatShareAFailedProbeAreToldApartByTheirRounds(t *testing.T) {
+	f := newFarm(t, 6)
+	f.rush(24, map[int]string{17: "bad"})
+	f.untilShipped("c24")
+	if probes := f.probesOf("bad"); len(probes) == 0 || len(probes[0]) < 3 || len(f.live()) != 24 {
+		t.Errorf("its probes were %v, and %v is live", probes, f.live())
+	}
+	f.wantHeld("bad")
+}
+
+func TestASuspectThatNeedsAHeldCommitDoesNotStopTheTrain(t *testing.T) {
+	f := newFarm(t, 20)
+	f.needs = map[string]string{"bad2": "bad1"}
+	f.rush(16, map[int]string{11: "bad1", 12: "bad2"})
+	if f.untilShipped("c16"); len(f.live()) != 15 {
+		t.Errorf("%v is live", f.live())
+	}
+}
+
+func TestCommitsThatFailOnlyTogetherAreStillFound(t *testing.T) {
+	f := newFarm(t, 20)
+	f.failsWhen(func(t tree) bool { return t.has("c11") && t.has("c14") })
+	f.rush(20, nil)
+	f.untilShipped("c20")
+	f.wantHeld("c14")
+}
+
+func TestAnOutageThatFailsEveryProbeHasNobodyHeld(t *testing.T) {
+	for name, ofBuilds := range map[string]bool{"of programs": false, "of builds": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFarm(t, 20)
+			f.rush(20, nil)
+			outage := f.until(slowBuild)
+			f.failsToBuild = func(tree) bool { return ofBuilds && outage() }
+			f.failsWhen(func(tree) bool { return !ofBuilds && outage() })
+			f.runFor(slowBuild)
+			f.wantLive(strings.Join(f.merged[1:], " "), 8*slowBuild)
+			f.wantHeld("")
+		})
 	}
 }
 
 func TestNoProbeOvertakesACommitUnderInOrder(t *testing.T) {
-	w := newBusyWorld(t, "c30")
-	w.watch = func() {
-		for _, built := range w.trees {
-			if built.has("c31") && !built.has("c30") {
-				t.Fatalf("%v has been built", built)
-			}
+	f := newFarm(t, 20)
+	f.rush(10, nil)
+	f.push(&api.Commit{Id: "migration", InOrder: true})
+	f.merge("later")
+	f.untilShipped("later")
+	for _, built := range f.trees {
+		if built.has("later") && !built.has("migration") {
+			t.Errorf("%v has been built", built)
 		}
 	}
-	w.untilShipped("c70")
+	if len(f.probesOf("c10")) == 0 {
+		t.Error("the commit before it had no probe")
+	}
+}
+
+func TestAFreedCommitDoesNotBeginTheSlowBuildOfTheHeadAgain(t *testing.T) {
+	f := newFarm(t, 2)
+	f.merge("a b")
+	f.hold("a")
+	f.untilShipped("b")
+	f.merge("c")
+	f.runFor(slowBuild / 2)
+	f.free("a")
+	f.wantLive("b c", slowBuild/2+6*canaryBake)
+	f.wantLive("a b c", slowBuild+6*canaryBake)
 }
 
 func TestAProbeWithARevertedCommitDoesNotRun(t *testing.T) {
@@ -80,7 +278,47 @@ func TestOtherServicesCommitsBringNoProbes(t *testing.T) {
 	for i := range 30 {
 		w.push(&api.Commit{Id: fmt.Sprint("other", i), Ignored: true})
 	}
-	if w.merge("own"); w.Entry("own").HasProbe {
+	if w.merge("own"); w.Svc().Described().Probing {
 		t.Error("it has one")
+	}
+}
+
+func TestOneServicesProbesDoNotStarveAnothersBuilds(t *testing.T) {
+	f := newFarm(t, 2)
+	f.rush(30, nil)
+	other := proto.CloneOf(f.Svc().Spec)
+	other.Name, other.Policy.Canary = "quiet", nil
+	seen := &api.ObserveCommitsRequest{Commits: []*api.Commit{{Id: "only"}}}
+	f.Apply(f.Index()+1, &api.Command{At: f.Stamp(), Service: "quiet", Kind: &api.Command_ApplyService{ApplyService: other}})
+	f.Apply(f.Index()+1, &api.Command{At: f.Stamp(), Service: "quiet", Kind: &api.Command_ObserveCommits{ObserveCommits: seen}})
+	if len(f.running) < 2*f.builders {
+		t.Fatalf("only %d jobs are running", len(f.running))
+	}
+	f.afterStep = func() {}
+	f.runFor(2 * time.Second)
+	for _, j := range f.running {
+		if !f.leader.ExtendClaim(f.Stamp(), j.builder, service, j.Job) && f.leader.Claim(f.Stamp(), j.builder).GetJob() == "only" {
+			return
+		}
+	}
+	t.Error("no builder has made way for the other service's commit")
+}
+
+func TestARoundGetsBothBuildsOfABuilder(t *testing.T) {
+	f := newFarm(t, 12)
+	rounds := 0
+	f.watch = func() {
+		for _, round := range f.running {
+			isBeside := func(j *farmJob) bool { return j != round && j.builder == round.builder }
+			if !strings.Contains(round.Job, "/round-1-") || f.Time < round.ends-slowBuild+2*time.Second {
+				continue
+			} else if rounds++; slices.ContainsFunc(f.running, isBeside) {
+				t.Fatalf("%s has another job beside %s", round.builder, round.Job)
+			}
+		}
+	}
+	f.rush(50, map[int]string{12: "bad"})
+	if rounds == 0 {
+		t.Error("there was no round")
 	}
 }

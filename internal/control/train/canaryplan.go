@@ -54,6 +54,10 @@ func (k *Canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 			available = slices.Delete(available, i, i+1)
 		}
 	}
+	runsStable := func(run *api.CanaryRun) bool { return run.Commit == "" }
+	if incident == nil && svc.ManyRunsHaveFailed() && !slices.ContainsFunc(svc.CurrentCanaryRuns(), runsStable) {
+		place(nil, func(g *canaryGroup) bool { return g.free && k.trustedIn()(g) })
+	}
 	var uploading []*judge.Entry
 	first := svc.Floor()
 	searching := slices.ContainsFunc(svc.Line(), func(e *judge.Entry) bool { return e.Suspect() && !e.Fixed })

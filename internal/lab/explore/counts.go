@@ -38,6 +38,7 @@ const (
 	ReplicasBehind    = "git replicas that were behind"
 	Culprits          = "culprits named"
 	Holds             = "commits held"
+	Probes            = "probes built"
 	RevertsPushed     = "reverts"
 	Restores          = "restores"
 	RolloutsBegun     = "rollouts begun"

@@ -30,6 +30,9 @@ const (
 	// convergeWithin allows for a host that gave up on the stable build, and waits before it tries again.
 	convergeWithin = 40 * time.Minute
 
+	// slowCompile is about the least time of a build at which commits get probes.
+	slowCompile = 20 * time.Second
+
 	serviceName = "search"
 	regions     = 3
 	deadline    = time.Minute
@@ -129,6 +132,9 @@ func (w *run) drawService() fleetSize {
 	if w.has[Canaries] {
 		policy.Canary = canaryRule(pick(w, []uint32{1, 2, 2, 3}))
 		size.canaries = int(policy.Canary.GroupSize) * (1 + w.Random.IntN(3))
+	}
+	if w.has[SlowBuilds] {
+		size.builders, size.canaries = pick(w, []int{3, 8}), int(policy.Canary.GroupSize)*(3+w.Random.IntN(4))
 	}
 	if w.has[Turns] {
 		policy.MaxUnavailable = &api.Amount{Percent: pick(w, []float64{20, 50})}

@@ -30,10 +30,12 @@ const (
 	// LostHosts has lost regions, stragglers, exclusions, and the rules that take hosts out of the count. A run has it only if it is
 	// asked for, and then has no stages.
 	LostHosts Feature = "lost-hosts"
+	// SlowBuilds has commits come in bursts, and builds take so long that commits get probes. A run has it only if it is asked for.
+	SlowBuilds Feature = "slow-builds"
 )
 
 // Features lists them all. A seed draws each by itself, so any range of seeds mixes them in every way.
-var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts}
+var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds}
 
 // A Mix overrides a seed's draw of some features. The zero Mix overrides none.
 type Mix map[Feature]bool
@@ -67,7 +69,7 @@ func (w *run) drawFeatures(seed uint64, mix Mix) {
 		switch f {
 		case GoingBack:
 			w.has[f] = seed%2 == 1
-		case SlowServers, LostHosts:
+		case SlowServers, LostHosts, SlowBuilds:
 		default:
 			w.has[f] = w.chance(0.5)
 		}
@@ -76,4 +78,7 @@ func (w *run) drawFeatures(seed uint64, mix Mix) {
 		}
 	}
 	w.has[Stages] = w.has[Stages] && !w.has[LostHosts]
+	if w.has[SlowBuilds] {
+		w.has[Canaries], w.has[Reverts], w.pace.compile = true, true, slowCompile
+	}
 }

@@ -33,6 +33,11 @@ func (p *people) drawDefect() *defect {
 
 // merge pushes a commit that may be bad, and may fix what is.
 func (p *people) merge() {
+	if p.has[SlowBuilds] && p.chance(0.5) {
+		for range p.Random.IntN(12) {
+			p.push("an author", &commit{})
+		}
+	}
 	c := &commit{}
 	switch roll := p.Random.IntN(20); {
 	case roll < 3:

@@ -2,6 +2,7 @@ package explore
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -44,6 +45,9 @@ func (r repository) Build(job *world.Job) {
 		r.note("%s has built %s without %v in %d ms: build %.12s, failure %q, control %q with failure %q",
 			job.Builder(), job.Tip, job.Without, done.TookMs, done.Build, done.Failure, job.Control, done.ControlFailure)
 		job.End()
+	}
+	if strings.HasSuffix(job.ID, fleet.ProbeSuffix) {
+		r.counts[Probes]++
 	}
 	c := r.source.commits[job.Tip]
 	c.builtWithout = append(c.builtWithout, leftOut)
