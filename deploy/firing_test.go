@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"fmt"
+	"net/url"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -41,7 +42,7 @@ scrape_configs: [{job_name: fleetwave, static_configs: [{targets: [%s]}]}]
 func awaitSeries(t *testing.T, prometheus, query string) {
 	t.Helper()
 	supervisortest.Eventually(t, query, func() bool {
-		return strings.Contains(supervisortest.Get(prometheus, "/api/v1/query?query="+query), `"value"`)
+		return strings.Contains(supervisortest.Get(prometheus, "/api/v1/query?query="+url.QueryEscape(query)), `"value"`)
 	})
 }
 
@@ -79,6 +80,8 @@ func TestAlertsFireInARealPrometheus(t *testing.T) {
 	fleet.Halt(fleet.Of(api.Role_ROLE_HOST)[0])
 	fleet.Do(t, "rollback", "nap")
 	awaitAlerts("HostsTroubled", "NodeDown", "RollbackUnconfirmed")
+	exclude := "fleetwave hosts exclude " + fleet.Of(api.Role_ROLE_HOST)[0].Name + " --reason lost"
+	awaitSeries(t, prometheus, `ALERTS{alertstate="firing",alertname="FleetwaveHostsAbsent",command="`+exclude+`"}`)
 	fleet.Halt(fleet.Of(api.Role_ROLE_STORE)[0])
 	awaitAlerts("TooFewStores")
 	fleet.Halt(fleet.Of(api.Role_ROLE_CONTROLLER)[0])

@@ -79,6 +79,9 @@ func (e *exclusionReview) back() *roaring.Bitmap {
 func (t *Term) Absentees(svc *state.Service) (orders []*api.Absentees) {
 	counted := roaring.Or(svc.Counted(), fleet.Hosts(svc.Running().GetCountedHosts()))
 	absent := roaring.AndNot(counted, roaring.And(t.Reports.Present(), svc.Members()))
+	if absent.IsEmpty() {
+		return nil
+	}
 	fewest := fleet.Count(counted)
 	for stage := range svc.Stages {
 		if hosts := svc.CountedIn(stage); hosts.Intersects(absent) {

@@ -6,8 +6,13 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 )
 
-// canariesKeptFor is how long the set of all services' canaries is used before it is worked out again.
-const canariesKeptFor = 10 * time.Second
+const (
+	// canariesKeptFor is how long the set of all services' canaries is used before it is worked out again.
+	canariesKeptFor = 10 * time.Second
+	// restPerChange is how long an update is put off for each host that came or went in the last. A stolen relay can claim and drop
+	// the whole fleet in every summary.
+	restPerChange = 2 * time.Microsecond
+)
 
 // presence follows which of the fleet's hosts, racks and regions are silent, and since when. It knows nothing of rollouts. A new
 // leader starts timing afresh, so a failover can only make a rule slower.
@@ -16,6 +21,7 @@ type presence struct {
 	// reportsVersion and nodesVersion are those from which silent was worked out.
 	reportsVersion, nodesVersion uint64
 	silent                       stopwatch
+	restsUntil                   time.Duration
 	// dark caches darkPlaces. It is nil when that must be worked out again.
 	dark []place
 
@@ -30,11 +36,13 @@ type place struct {
 }
 
 func (p *presence) update() {
-	if p.silent.hosts != nil && p.reportsVersion == p.Reports.VersionOfPresence() && p.nodesVersion == p.State.NewestNodeVersion() {
+	unchanged := p.reportsVersion == p.Reports.VersionOfPresence() && p.nodesVersion == p.State.NewestNodeVersion()
+	if p.silent.hosts != nil && (unchanged || p.Now() < p.restsUntil) {
 		return
 	}
 	p.reportsVersion, p.nodesVersion, p.dark = p.Reports.VersionOfPresence(), p.State.NewestNodeVersion(), nil
-	p.silent.update(p.Now(), roaring.AndNot(p.State.AllHosts(), p.Reports.Present()))
+	changes := p.silent.update(p.Now(), roaring.AndNot(p.State.AllHosts(), p.Reports.Present()))
+	p.restsUntil = p.Now() + (time.Duration(changes) * restPerChange).Truncate(time.Millisecond)
 }
 
 // darkPlaces returns the regions and racks in which no host reports, each region before its racks. Canaries are left out of account,

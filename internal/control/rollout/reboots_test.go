@@ -77,3 +77,19 @@ func TestOnlyTheLateHostIsAskedUntilItHasBaked(t *testing.T) {
 		t.Errorf("the host had baked at %v, all were asked at %v, and the rollout ended at %v", baked, r.askedAllAt, ended)
 	}
 }
+
+func TestTheNextCommitIsChosenNearTheEndOfALateBake(t *testing.T) {
+	r := newRig(t, 10, &api.Policy{BakeMs: 20_000})
+	r.mergeAndBuild("c1")
+	r.runFor(2 * time.Second)
+	first := r.Svc().Running()
+	r.mergeAndBuild("c2")
+	r.hosts[3].dead = true
+	r.runFor(12 * time.Second)
+	r.hosts[3].dead, r.hosts[3].since = false, r.Time
+	r.runUntil("a prefetch", func() bool { return r.Svc().Next != nil })
+	chosenAt := r.Time
+	if ahead := fleet.Millis(r.ending(first).Ended.FleetMs) - chosenAt; ahead > 5*time.Second {
+		t.Errorf("it was chosen %v before the end", ahead)
+	}
+}

@@ -14,23 +14,24 @@ type stopwatch struct {
 	joined  map[uint32]time.Duration
 }
 
-// update takes the set as it is now, and keeps it.
-func (w *stopwatch) update(now time.Duration, hosts *roaring.Bitmap) {
+// update takes the set as it is now, and keeps it. It returns how many hosts it had to go through.
+func (w *stopwatch) update(now time.Duration, hosts *roaring.Bitmap) (changes int) {
 	if w.hosts == nil || w.hosts.IsEmpty() {
 		*w = stopwatch{hosts: hosts, started: now}
-		return
+		return 0
 	}
 	if w.joined == nil {
 		w.joined = map[uint32]time.Duration{}
 	}
 	for host := range roaring.Values(roaring.Xor(w.hosts, hosts)) {
-		if hosts.Contains(host) {
+		if changes++; hosts.Contains(host) {
 			w.joined[host] = now
 		} else {
 			delete(w.joined, host)
 		}
 	}
 	w.hosts = hosts
+	return changes
 }
 
 // since returns when a host of the set joined it.

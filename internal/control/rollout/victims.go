@@ -159,8 +159,10 @@ func (p *progress) makeWayForLostHosts() {
 		return
 	}
 	lost := p.lostForGood()
-	verdictMayCome := p.mostlySilentSince != 0 || !p.awaitsSecondLooks().IsEmpty()
-	if !p.cannotGoOnWithout(lost) || verdictMayCome || !p.nextCanDoWithoutTheSilent() {
+	if !p.cannotGoOnWithout(lost) || !p.nextCanDoWithoutTheSilent() {
+		return
+	}
+	if verdictMayCome := p.mostlySilentSince != 0 || !p.awaitsSecondLooks().IsEmpty(); verdictMayCome {
 		return
 	}
 	// The build may have taken down the hosts that no outage explains. So most must have survived it, this must not have happened in

@@ -449,7 +449,7 @@ func (t *Train) PrefetchNext(svc *state.Service) *api.Command {
 	if svc.FrozenBecause != "" || stillFetching {
 		return nil
 	}
-	return t.prefetchAfter(svc, r.ToSeq, max(t.Now()+t.leastTimeLeft(r), gapEnds(svc)))
+	return t.prefetchAfter(svc, r.ToSeq, max(t.Now()+t.leastTimeLeft(r), t.Tracker(svc.Name()).LateBakesEnd(svc), gapEnds(svc)))
 }
 
 // prefetchAfter has hosts fetch a commit after the given seq, for a train that will be free at the given time.

@@ -218,7 +218,14 @@ func (w *run) demandShippingWithoutARegion() {
 	rollout := w.shipSound()
 	// Hosts that are lost as they switch stay in the count, and those of a rollout by hand are waited for.
 	wave := 1 + w.Random.IntN(2)
-	w.runUntil(deadline, func() bool { return len(rollout().GetWaves()) == wave && track.OpenWave(rollout()).Reached != nil })
+	starting := func(h *host) bool {
+		assigned := fleet.Assign(w.service().Goal, h.Node).Release
+		return assigned.GetRollout() == rollout().Id && h.serving().GetRelease().GetId() != assigned.Id
+	}
+	w.runUntil(deadline, func() bool {
+		return len(rollout().GetWaves()) == wave && track.OpenWave(rollout()).Reached != nil && !slices.ContainsFunc(w.hosts, starting)
+	})
+	w.pass(time.Second) // The last host to start reports that it is healthy.
 	what, undo := w.loseRegion(region)
 	if w.pass(ignoreAfter); w.spec.Policy.IgnoreSilent == nil {
 		w.orderCount(&api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_EXCLUDE, Hosts: inRegions(region), Confirmed: true})
@@ -252,7 +259,7 @@ func (w *run) demandThatAKillerIsStopped() {
 		}
 		return rollout().GetEnding() != nil || len(rollout().GetWaves()) > 1 || w.hasWaitedOutTheRule(victims)
 	})
-	if len(rollout().GetWaves()) > 1 {
+	if len(rollout().GetWaves()) > 1 && !w.lookLikeAnOutage(victims) {
 		w.violate("P6", "rollout %s left its first wave, although its build had taken %d hosts down", rollout().Id, len(victims))
 	}
 	w.people.order(&api.Command{Kind: &api.Command_Steer{Steer: &api.SteerRequest{Rollout: rollout().GetId(), Action: api.SteerRequest_ACTION_ABORT}}})
@@ -260,6 +267,15 @@ func (w *run) demandThatAKillerIsStopped() {
 	for _, h := range victims {
 		h.boot()
 	}
+}
+
+// lookLikeAnOutage reports whether some hosts are several, and every one of them has gone with all the others of its rack.
+func (w *run) lookLikeAnOutage(victims []*host) bool {
+	survivesBesideOne := func(h *host) bool {
+		return !h.isCanary() && !slices.Contains(victims, h) &&
+			slices.ContainsFunc(victims, func(v *host) bool { return v.Region == h.Region && v.Rack == h.Rack })
+	}
+	return w.spec.Policy.IgnoreSilent != nil && len(victims) > 1 && !slices.ContainsFunc(w.hosts, survivesBesideOne)
 }
 
 // hasWaitedOutTheRule reports whether the first victim has been silent for long enough to be ignored and replaced, with a bake after that.
