@@ -39,8 +39,11 @@ func (a *app) includeCommand() *cobra.Command {
 // countOrder is one order for all the hosts that its arguments name and its labels select.
 func (a *app) countOrder(use, short string, request *api.ChangeNodeRequest, outcome func(hosts string, node *api.Node) string) *cobra.Command {
 	var labels []string
-	c := a.order(use, short, func(ctx context.Context, key string, args []string) error {
+	c := a.order(use, short, func(ctx context.Context, key string, args []string) (err error) {
 		request.Key = key
+		if request.Name, request.Hosts, err = parseHosts(args, labels); err != nil {
+			return err
+		}
 		node, err := a.client.ChangeNode(ctx, request)
 		if err != nil && strings.HasPrefix(client.Message(err), fleet.TakesMostHosts) {
 			if question := client.Message(err); !a.agrees(question) {
@@ -54,10 +57,6 @@ func (a *app) countOrder(use, short string, request *api.ChangeNodeRequest, outc
 		}
 		return a.showf(node, "%s", outcome(a.describeHostsOf(ctx, request), node))
 	})
-	c.Args = func(_ *cobra.Command, args []string) (err error) {
-		request.Name, request.Hosts, err = parseHosts(args, labels)
-		return err
-	}
 	c.Flags().StringArrayVarP(&labels, "label", "l", nil, "the hosts with `KEY=VALUE[,VALUE]`; name, region and rack count as labels")
 	reasonFlag(c, &request.Reason)
 	return c
@@ -66,7 +65,7 @@ func (a *app) countOrder(use, short string, request *api.ChangeNodeRequest, outc
 // parseHosts returns either the name of one host, or a selector. An argument with an equals sign is a label, since no name has one.
 func parseHosts(args, labels []string) (name string, selector *api.Selector, err error) {
 	switch {
-	case len(args)+len(labels) == 0 || slices.Contains(args, ""): // An unset variable must not widen the order.
+	case len(args)+len(labels) == 0:
 		return "", nil, usageError("HOST is missing: give names, or --label KEY=VALUE")
 	case len(args) == 1 && len(labels) == 0 && !strings.ContainsAny(args[0], "=,"):
 		return args[0], nil, nil
