@@ -15,7 +15,7 @@ RESULT_LINES = {
 OWN_ERROR = r"DATA RACE|^panic: |_test\.go:\d+: "
 ERROR_LINE = OWN_ERROR + r"|(?<!--- )FAIL: |VIOLATION|HARNESS ERROR|: FAIL, "
 ERROR_LINES = 3  # An error often goes on in the next lines.
-LAST_LINES = 48  # That is enough for all that test/check/postmortem.py says.
+POSTMORTEM = "The fleet of "  # So begins what test/check/postmortem.py prints.
 WIDTH = 500
 
 
@@ -29,8 +29,12 @@ class Report:
 def explain(title: str, lines: list[str]) -> list[str]:
     """Gives the end of a failure's output, and then its errors, which a long log would bury."""
     lines = [line[:WIDTH] for line in lines if line.strip() and not line.startswith("=== ")]
-    errors = ["\n".join(lines[i:i + ERROR_LINES]) for i, line in enumerate(lines) if re.search(ERROR_LINE, line)]
-    return [f"---- {title}", *lines[-LAST_LINES:], *([f"---- The errors of {title}", *errors[:5], *errors[5:][-5:]] if errors else [])]
+    starts = [i for i, line in enumerate(lines) if re.search(ERROR_LINE, line)]
+    shown = {i + n for i in starts[:5] + starts[-5:] for n in range(ERROR_LINES)}
+    errors = [f"---- The errors of {title}", *(line for i, line in enumerate(lines) if i in shown)] if starts else []
+    if own := [i for i, line in enumerate(lines) if line.startswith(POSTMORTEM)]:  # It ends with its scenario's errors.
+        return [*errors, f"---- {title}", *lines[own[0]:]]
+    return [f"---- {title}", *lines[-40:], *errors]
 
 
 def read(result: Result) -> Report:

@@ -39,13 +39,14 @@ def describe(e: Event) -> str | None:
     return None
 
 
-def explain(name: str, events: list[Event], findings: list[str]) -> str:
+def explain(name: str, events: list[Event], findings: list[str], trouble: str | None) -> str:
     """Shows the fleet as it was when the first of these findings was made. If only the checker has made them, that is at the end."""
     looks = [e for e in events if e["k"] == "look"]
     if not looks:
-        return f"The fleet of {name} was never looked at."
+        return f"The fleet of {name} was never looked at: {findings[:3]} {trouble}"
     seen = next((e for e in looks if e["why"] and any(e["why"] in finding for finding in findings)), looks[-1])
     latest = {text: e["t"] - seen["since"] for e in events if e["t"] <= seen["since"] and (text := describe(e))}  # Orders are repeated.
     before = [f"{latest[text]:6.1f} s {text}" for text in sorted(latest, key=latest.__getitem__)]
     title = f"The fleet of {name}, " + (f"when this failed: {seen['why']}" if seen["why"] else "at the end")
-    return "\n  | ".join(line[:WIDTH] for line in [title, *before[-EVENTS:], *seen["lines"]])
+    errors = [error[:3 * WIDTH] for error in findings[:3] + (trouble or "").splitlines()[-3:]]
+    return "\n  | ".join([line[:WIDTH] for line in [title, *before[-EVENTS:], *seen["lines"]]] + ["What failed:", *errors])
