@@ -853,7 +853,7 @@ func (x Proposal_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Proposal_State.Descriptor instead.
 func (Proposal_State) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{50, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{51, 0}
 }
 
 type Round_Outcome int32
@@ -908,7 +908,7 @@ func (x Round_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Round_Outcome.Descriptor instead.
 func (Round_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{55, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{56, 0}
 }
 
 type Hold_Reason int32
@@ -969,7 +969,7 @@ func (x Hold_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Reason.Descriptor instead.
 func (Hold_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{56, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{57, 0}
 }
 
 // Why a commit is not left out, so that the train waits for it.
@@ -1035,7 +1035,7 @@ func (x Hold_Guard) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Guard.Descriptor instead.
 func (Hold_Guard) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{56, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{57, 1}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -5897,7 +5897,9 @@ type Notification struct {
 	// For incident.began and incident.ended, which also set service.
 	Incident *Incident `protobuf:"bytes,23,opt,name=incident,proto3" json:"incident,omitempty"`
 	// For webhooks.dropped, which also sets service: how many this receiver has missed at this point.
-	Dropped       uint32 `protobuf:"varint,580,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped uint32 `protobuf:"varint,580,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// For hosts.pinned, hosts.unpinned and pin.overridden, which also set service.
+	Pin           *PinStatus `protobuf:"bytes,9800,opt,name=pin,proto3" json:"pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5988,6 +5990,135 @@ func (x *Notification) GetDropped() uint32 {
 	return 0
 }
 
+func (x *Notification) GetPin() *PinStatus {
+	if x != nil {
+		return x.Pin
+	}
+	return nil
+}
+
+// Hosts of a service that an operator keeps on one release.
+type PinStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Who ordered it, why and when.
+	By     string `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Since  *Stamp `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
+	// How many hosts it has, and the names of up to 10.
+	Hosts uint32   `protobuf:"varint,5,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Names []string `protobuf:"bytes,6,rep,name=names,proto3" json:"names,omitempty"`
+	// What they are kept on. The build is empty while the pin waits for a rollout or a canary run that has reached them.
+	Build  string `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
+	Commit string `protobuf:"bytes,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	// How many are healthy on it. A webhook does not say.
+	Healthy uint32 `protobuf:"varint,9,opt,name=healthy,proto3" json:"healthy,omitempty"`
+	// How many have been unpinned, and stay until the running rollout has ended.
+	Leaving       uint32 `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinStatus) Reset() {
+	*x = PinStatus{}
+	mi := &file_fleet_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinStatus) ProtoMessage() {}
+
+func (x *PinStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinStatus.ProtoReflect.Descriptor instead.
+func (*PinStatus) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *PinStatus) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PinStatus) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *PinStatus) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *PinStatus) GetSince() *Stamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *PinStatus) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *PinStatus) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *PinStatus) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *PinStatus) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *PinStatus) GetHealthy() uint32 {
+	if x != nil {
+		return x.Healthy
+	}
+	return 0
+}
+
+func (x *PinStatus) GetLeaving() uint32 {
+	if x != nil {
+		return x.Leaving
+	}
+	return 0
+}
+
 type MissingHost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -5998,7 +6129,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[47]
+	mi := &file_fleet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6010,7 +6141,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[47]
+	mi := &file_fleet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6023,7 +6154,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{47}
+	return file_fleet_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MissingHost) GetName() string {
@@ -6052,7 +6183,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[48]
+	mi := &file_fleet_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6064,7 +6195,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[48]
+	mi := &file_fleet_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6077,7 +6208,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{48}
+	return file_fleet_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -6128,7 +6259,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[49]
+	mi := &file_fleet_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6140,7 +6271,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[49]
+	mi := &file_fleet_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6153,7 +6284,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{49}
+	return file_fleet_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -6223,7 +6354,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_fleet_proto_msgTypes[50]
+	mi := &file_fleet_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6235,7 +6366,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[50]
+	mi := &file_fleet_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6248,7 +6379,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{50}
+	return file_fleet_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Proposal) GetBranch() string {
@@ -6356,7 +6487,7 @@ type BuildResult struct {
 
 func (x *BuildResult) Reset() {
 	*x = BuildResult{}
-	mi := &file_fleet_proto_msgTypes[51]
+	mi := &file_fleet_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6368,7 +6499,7 @@ func (x *BuildResult) String() string {
 func (*BuildResult) ProtoMessage() {}
 
 func (x *BuildResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[51]
+	mi := &file_fleet_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6381,7 +6512,7 @@ func (x *BuildResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResult.ProtoReflect.Descriptor instead.
 func (*BuildResult) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{51}
+	return file_fleet_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BuildResult) GetWithout() []string {
@@ -6610,7 +6741,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[52]
+	mi := &file_fleet_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6622,7 +6753,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[52]
+	mi := &file_fleet_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6635,7 +6766,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{52}
+	return file_fleet_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Commit) GetId() string {
@@ -7058,7 +7189,7 @@ type Tree struct {
 
 func (x *Tree) Reset() {
 	*x = Tree{}
-	mi := &file_fleet_proto_msgTypes[53]
+	mi := &file_fleet_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7070,7 +7201,7 @@ func (x *Tree) String() string {
 func (*Tree) ProtoMessage() {}
 
 func (x *Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[53]
+	mi := &file_fleet_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7083,7 +7214,7 @@ func (x *Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tree.ProtoReflect.Descriptor instead.
 func (*Tree) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{53}
+	return file_fleet_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Tree) GetCommit() string {
@@ -7142,7 +7273,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_fleet_proto_msgTypes[54]
+	mi := &file_fleet_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7154,7 +7285,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[54]
+	mi := &file_fleet_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7167,7 +7298,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{54}
+	return file_fleet_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Trial) GetBegan() *Stamp {
@@ -7355,7 +7486,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_fleet_proto_msgTypes[55]
+	mi := &file_fleet_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7367,7 +7498,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[55]
+	mi := &file_fleet_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7380,7 +7511,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{55}
+	return file_fleet_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -7514,7 +7645,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fleet_proto_msgTypes[56]
+	mi := &file_fleet_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7526,7 +7657,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[56]
+	mi := &file_fleet_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7539,7 +7670,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{56}
+	return file_fleet_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Hold) GetReason() Hold_Reason {
@@ -7574,7 +7705,7 @@ type HoldOrder struct {
 
 func (x *HoldOrder) Reset() {
 	*x = HoldOrder{}
-	mi := &file_fleet_proto_msgTypes[57]
+	mi := &file_fleet_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7586,7 +7717,7 @@ func (x *HoldOrder) String() string {
 func (*HoldOrder) ProtoMessage() {}
 
 func (x *HoldOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[57]
+	mi := &file_fleet_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7599,7 +7730,7 @@ func (x *HoldOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOrder.ProtoReflect.Descriptor instead.
 func (*HoldOrder) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{57}
+	return file_fleet_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *HoldOrder) GetBy() string {
@@ -7643,7 +7774,7 @@ type Round_Side struct {
 
 func (x *Round_Side) Reset() {
 	*x = Round_Side{}
-	mi := &file_fleet_proto_msgTypes[70]
+	mi := &file_fleet_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7655,7 +7786,7 @@ func (x *Round_Side) String() string {
 func (*Round_Side) ProtoMessage() {}
 
 func (x *Round_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[70]
+	mi := &file_fleet_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7668,7 +7799,7 @@ func (x *Round_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round_Side.ProtoReflect.Descriptor instead.
 func (*Round_Side) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{55, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{56, 0}
 }
 
 func (x *Round_Side) GetTree() *Tree {
@@ -8297,7 +8428,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_PROGRAMS\x10\x01\x12\x0f\n" +
-	"\vKIND_BUILDS\x10\x02\"\xd2\x02\n" +
+	"\vKIND_BUILDS\x10\x02\"\xfe\x02\n" +
 	"\fNotification\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12/\n" +
 	"\arollout\x18\x02 \x01(\v2\x15.fleetwave.v1.RolloutR\arollout\x12/\n" +
@@ -8307,7 +8438,20 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"land_again\x18\x16 \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\x122\n" +
 	"\bincident\x18\x17 \x01(\v2\x16.fleetwave.v1.IncidentR\bincident\x12\x19\n" +
-	"\adropped\x18\xc4\x04 \x01(\rR\adropped\"9\n" +
+	"\adropped\x18\xc4\x04 \x01(\rR\adropped\x12*\n" +
+	"\x03pin\x18\xc8L \x01(\v2\x17.fleetwave.v1.PinStatusR\x03pin\"\xfc\x01\n" +
+	"\tPinStatus\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12)\n" +
+	"\x05since\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\x05since\x12\x14\n" +
+	"\x05hosts\x18\x05 \x01(\rR\x05hosts\x12\x14\n" +
+	"\x05names\x18\x06 \x03(\tR\x05names\x12\x14\n" +
+	"\x05build\x18\a \x01(\tR\x05build\x12\x16\n" +
+	"\x06commit\x18\b \x01(\tR\x06commit\x12\x18\n" +
+	"\ahealthy\x18\t \x01(\rR\ahealthy\x12\x18\n" +
+	"\aleaving\x18\n" +
+	" \x01(\rR\aleaving\"9\n" +
 	"\vMissingHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa5\x01\n" +
@@ -8567,7 +8711,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 18)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),               // 0: fleetwave.v1.Role
 	(Outcome)(0),            // 1: fleetwave.v1.Outcome
@@ -8634,40 +8778,41 @@ var file_fleet_proto_goTypes = []any{
 	(*Ending)(nil),          // 62: fleetwave.v1.Ending
 	(*Incident)(nil),        // 63: fleetwave.v1.Incident
 	(*Notification)(nil),    // 64: fleetwave.v1.Notification
-	(*MissingHost)(nil),     // 65: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),      // 66: fleetwave.v1.Withdrawal
-	(*Revert)(nil),          // 67: fleetwave.v1.Revert
-	(*Proposal)(nil),        // 68: fleetwave.v1.Proposal
-	(*BuildResult)(nil),     // 69: fleetwave.v1.BuildResult
-	(*Commit)(nil),          // 70: fleetwave.v1.Commit
-	(*Tree)(nil),            // 71: fleetwave.v1.Tree
-	(*Trial)(nil),           // 72: fleetwave.v1.Trial
-	(*Round)(nil),           // 73: fleetwave.v1.Round
-	(*Hold)(nil),            // 74: fleetwave.v1.Hold
-	(*HoldOrder)(nil),       // 75: fleetwave.v1.HoldOrder
-	nil,                     // 76: fleetwave.v1.Node.LabelsEntry
-	nil,                     // 77: fleetwave.v1.Scope.ServicesEntry
-	nil,                     // 78: fleetwave.v1.Run.EnvEntry
-	nil,                     // 79: fleetwave.v1.Run.SecretsEntry
-	nil,                     // 80: fleetwave.v1.Run.PortsEntry
-	nil,                     // 81: fleetwave.v1.Override.EnvEntry
-	nil,                     // 82: fleetwave.v1.Override.SecretsEntry
-	nil,                     // 83: fleetwave.v1.Health.HeadersEntry
-	nil,                     // 84: fleetwave.v1.Selector.LabelsEntry
-	nil,                     // 85: fleetwave.v1.Comparison.HeadersEntry
-	nil,                     // 86: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                     // 87: fleetwave.v1.Goal.UnchangedSinceEntry
-	(*Round_Side)(nil),      // 88: fleetwave.v1.Round.Side
-	(*CommitState)(nil),     // 89: fleetwave.v1.CommitState
+	(*PinStatus)(nil),       // 65: fleetwave.v1.PinStatus
+	(*MissingHost)(nil),     // 66: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),      // 67: fleetwave.v1.Withdrawal
+	(*Revert)(nil),          // 68: fleetwave.v1.Revert
+	(*Proposal)(nil),        // 69: fleetwave.v1.Proposal
+	(*BuildResult)(nil),     // 70: fleetwave.v1.BuildResult
+	(*Commit)(nil),          // 71: fleetwave.v1.Commit
+	(*Tree)(nil),            // 72: fleetwave.v1.Tree
+	(*Trial)(nil),           // 73: fleetwave.v1.Trial
+	(*Round)(nil),           // 74: fleetwave.v1.Round
+	(*Hold)(nil),            // 75: fleetwave.v1.Hold
+	(*HoldOrder)(nil),       // 76: fleetwave.v1.HoldOrder
+	nil,                     // 77: fleetwave.v1.Node.LabelsEntry
+	nil,                     // 78: fleetwave.v1.Scope.ServicesEntry
+	nil,                     // 79: fleetwave.v1.Run.EnvEntry
+	nil,                     // 80: fleetwave.v1.Run.SecretsEntry
+	nil,                     // 81: fleetwave.v1.Run.PortsEntry
+	nil,                     // 82: fleetwave.v1.Override.EnvEntry
+	nil,                     // 83: fleetwave.v1.Override.SecretsEntry
+	nil,                     // 84: fleetwave.v1.Health.HeadersEntry
+	nil,                     // 85: fleetwave.v1.Selector.LabelsEntry
+	nil,                     // 86: fleetwave.v1.Comparison.HeadersEntry
+	nil,                     // 87: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                     // 88: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Round_Side)(nil),      // 89: fleetwave.v1.Round.Side
+	(*CommitState)(nil),     // 90: fleetwave.v1.CommitState
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	76,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	77,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	3,   // 2: fleetwave.v1.Node.exclusion_ends:type_name -> fleetwave.v1.Node.ExclusionEnds
 	21,  // 3: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
 	22,  // 4: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
 	0,   // 5: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	77,  // 6: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	78,  // 6: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
 	20,  // 7: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
 	27,  // 8: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
 	25,  // 9: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
@@ -8687,21 +8832,21 @@ var file_fleet_proto_depIdxs = []int32{
 	33,  // 23: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
 	5,   // 24: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
 	5,   // 25: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
-	78,  // 26: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	79,  // 27: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	79,  // 26: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	80,  // 27: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
 	37,  // 28: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
 	6,   // 29: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
 	39,  // 30: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	7,   // 31: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
 	36,  // 32: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
 	8,   // 33: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	80,  // 34: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	81,  // 34: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
 	9,   // 35: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
 	40,  // 36: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	81,  // 37: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	82,  // 38: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	83,  // 39: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	84,  // 40: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	82,  // 37: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	83,  // 38: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	84,  // 39: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	85,  // 40: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
 	50,  // 41: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
 	48,  // 42: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
 	46,  // 43: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
@@ -8717,13 +8862,13 @@ var file_fleet_proto_depIdxs = []int32{
 	19,  // 53: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
 	19,  // 54: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
 	10,  // 55: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	85,  // 56: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	86,  // 57: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	86,  // 56: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	87,  // 57: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
 	19,  // 58: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
 	19,  // 59: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
 	19,  // 60: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
 	19,  // 61: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	71,  // 62: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
+	72,  // 62: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
 	11,  // 63: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
 	34,  // 64: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
 	12,  // 65: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
@@ -8731,7 +8876,7 @@ var file_fleet_proto_depIdxs = []int32{
 	56,  // 67: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
 	52,  // 68: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
 	52,  // 69: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	87,  // 70: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	88,  // 70: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
 	53,  // 71: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
 	34,  // 72: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
 	48,  // 73: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
@@ -8749,7 +8894,7 @@ var file_fleet_proto_depIdxs = []int32{
 	19,  // 85: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
 	61,  // 86: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
 	62,  // 87: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	66,  // 88: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	67,  // 88: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
 	60,  // 89: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
 	19,  // 90: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
 	19,  // 91: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
@@ -8757,62 +8902,64 @@ var file_fleet_proto_depIdxs = []int32{
 	2,   // 93: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
 	19,  // 94: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
 	19,  // 95: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	65,  // 96: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	66,  // 96: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
 	13,  // 97: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
 	19,  // 98: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
 	19,  // 99: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
 	59,  // 100: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
 	47,  // 101: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	70,  // 102: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	70,  // 103: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	71,  // 102: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	71,  // 103: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
 	63,  // 104: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	19,  // 105: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	19,  // 106: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	19,  // 107: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	68,  // 108: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	14,  // 109: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	19,  // 110: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	19,  // 111: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	19,  // 112: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	19,  // 113: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	67,  // 114: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	69,  // 115: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	70,  // 116: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	19,  // 117: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	47,  // 118: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	72,  // 119: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	74,  // 120: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	75,  // 121: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	69,  // 122: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	19,  // 123: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
-	89,  // 124: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	19,  // 125: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	19,  // 126: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	19,  // 127: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	73,  // 128: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	73,  // 129: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	73,  // 130: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	88,  // 131: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	88,  // 132: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 133: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 134: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 135: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 136: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	16,  // 137: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 138: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 139: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 140: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	38,  // 141: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	35,  // 142: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	38,  // 143: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	41,  // 144: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	71,  // 145: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 146: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	147, // [147:147] is the sub-list for method output_type
-	147, // [147:147] is the sub-list for method input_type
-	147, // [147:147] is the sub-list for extension type_name
-	147, // [147:147] is the sub-list for extension extendee
-	0,   // [0:147] is the sub-list for field type_name
+	65,  // 105: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
+	19,  // 106: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
+	19,  // 107: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	19,  // 108: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	19,  // 109: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	69,  // 110: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	14,  // 111: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	19,  // 112: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	19,  // 113: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	19,  // 114: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	19,  // 115: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	68,  // 116: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	70,  // 117: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	71,  // 118: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	19,  // 119: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	47,  // 120: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	73,  // 121: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	75,  // 122: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	76,  // 123: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	70,  // 124: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	19,  // 125: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
+	90,  // 126: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 127: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 128: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 129: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	74,  // 130: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	74,  // 131: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	74,  // 132: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	89,  // 133: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	89,  // 134: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 135: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 136: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 137: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 138: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	16,  // 139: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 140: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 141: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 142: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	38,  // 143: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	35,  // 144: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	38,  // 145: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	41,  // 146: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	72,  // 147: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 148: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	149, // [149:149] is the sub-list for method output_type
+	149, // [149:149] is the sub-list for method input_type
+	149, // [149:149] is the sub-list for extension type_name
+	149, // [149:149] is the sub-list for extension extendee
+	0,   // [0:149] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -8829,7 +8976,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      18,
-			NumMessages:   71,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

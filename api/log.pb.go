@@ -170,6 +170,8 @@ type Command struct {
 	//	*Command_HoldCommit
 	//	*Command_FreeCommit
 	//	*Command_AcceptTip
+	//	*Command_Pin
+	//	*Command_Unpin
 	//	*Command_BeginRound
 	//	*Command_Publish
 	//	*Command_BeginIncident
@@ -798,6 +800,24 @@ func (x *Command) GetAcceptTip() *CommitOrder {
 	return nil
 }
 
+func (x *Command) GetPin() *PinRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Pin); ok {
+			return x.Pin
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUnpin() *UnpinRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Unpin); ok {
+			return x.Unpin
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetBeginRound() *BeginRound {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_BeginRound); ok {
@@ -1269,6 +1289,14 @@ type Command_AcceptTip struct {
 	AcceptTip *CommitOrder `protobuf:"bytes,8600,opt,name=accept_tip,json=acceptTip,proto3,oneof"`
 }
 
+type Command_Pin struct {
+	Pin *PinRequest `protobuf:"bytes,9800,opt,name=pin,proto3,oneof"`
+}
+
+type Command_Unpin struct {
+	Unpin *UnpinRequest `protobuf:"bytes,9801,opt,name=unpin,proto3,oneof"`
+}
+
 type Command_BeginRound struct {
 	BeginRound *BeginRound `protobuf:"bytes,522,opt,name=begin_round,json=beginRound,proto3,oneof"`
 }
@@ -1492,6 +1520,10 @@ func (*Command_HoldCommit) isCommand_Kind() {}
 func (*Command_FreeCommit) isCommand_Kind() {}
 
 func (*Command_AcceptTip) isCommand_Kind() {}
+
+func (*Command_Pin) isCommand_Kind() {}
+
+func (*Command_Unpin) isCommand_Kind() {}
 
 func (*Command_BeginRound) isCommand_Kind() {}
 
@@ -3553,7 +3585,9 @@ type ServiceRecord struct {
 	// The goal's field of that name.
 	DataHomeThrough uint64 `protobuf:"varint,8100,opt,name=data_home_through,json=dataHomeThrough,proto3" json:"data_home_through,omitempty"`
 	// The run.data and the writable mounts with which hosts have served. It has no other settings.
-	DataFolders   *Run `protobuf:"bytes,8101,opt,name=data_folders,json=dataFolders,proto3" json:"data_folders,omitempty"`
+	DataFolders *Run `protobuf:"bytes,8101,opt,name=data_folders,json=dataFolders,proto3" json:"data_folders,omitempty"`
+	// No host is in two of them.
+	Pins          []*Pin `protobuf:"bytes,9800,rep,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4053,6 +4087,13 @@ func (x *ServiceRecord) GetDataHomeThrough() uint64 {
 func (x *ServiceRecord) GetDataFolders() *Run {
 	if x != nil {
 		return x.DataFolders
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetPins() []*Pin {
+	if x != nil {
+		return x.Pins
 	}
 	return nil
 }
@@ -4856,7 +4897,8 @@ type Notice struct {
 	Culprit   *Commit   `protobuf:"bytes,6100,opt,name=culprit,proto3" json:"culprit,omitempty"`
 	LandAgain []*Commit `protobuf:"bytes,6101,rep,name=land_again,json=landAgain,proto3" json:"land_again,omitempty"`
 	// When the event happened, or a little before.
-	FleetMs       int64 `protobuf:"varint,6102,opt,name=fleet_ms,json=fleetMs,proto3" json:"fleet_ms,omitempty"`
+	FleetMs       int64      `protobuf:"varint,6102,opt,name=fleet_ms,json=fleetMs,proto3" json:"fleet_ms,omitempty"`
+	Pin           *PinStatus `protobuf:"bytes,9800,opt,name=pin,proto3" json:"pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4968,6 +5010,108 @@ func (x *Notice) GetFleetMs() int64 {
 	return 0
 }
 
+func (x *Notice) GetPin() *PinStatus {
+	if x != nil {
+		return x.Pin
+	}
+	return nil
+}
+
+// Keeps some hosts of a service on one release.
+type Pin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Hosts []byte                 `protobuf:"bytes,2,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// It is unset while the pin waits for a rollout or a canary run that has reached its hosts.
+	Release *Release `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"`
+	// The hosts that have been unpinned, and stay until no rollout is running.
+	Leaving       []byte `protobuf:"bytes,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	By            string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
+	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Since         *Stamp `protobuf:"bytes,7,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pin) Reset() {
+	*x = Pin{}
+	mi := &file_log_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pin) ProtoMessage() {}
+
+func (x *Pin) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pin.ProtoReflect.Descriptor instead.
+func (*Pin) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Pin) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Pin) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Pin) GetRelease() *Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *Pin) GetLeaving() []byte {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
+}
+
+func (x *Pin) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Pin) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Pin) GetSince() *Stamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
 // Forbids running a build. It records a rollout's verdict or an operator's rollback.
 type Bar struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -4990,7 +5134,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5002,7 +5146,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5015,7 +5159,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Bar) GetBuild() string {
@@ -5118,7 +5262,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5130,7 +5274,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5143,7 +5287,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -5289,7 +5433,7 @@ type KeyRecords struct {
 
 func (x *KeyRecords) Reset() {
 	*x = KeyRecords{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5301,7 +5445,7 @@ func (x *KeyRecords) String() string {
 func (*KeyRecords) ProtoMessage() {}
 
 func (x *KeyRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5314,7 +5458,7 @@ func (x *KeyRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecords.ProtoReflect.Descriptor instead.
 func (*KeyRecords) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeyRecords) GetLastSerial() uint64 {
@@ -5362,7 +5506,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5374,7 +5518,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5387,7 +5531,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FileChange) GetKey() uint32 {
@@ -5429,7 +5573,7 @@ type BeginRound struct {
 
 func (x *BeginRound) Reset() {
 	*x = BeginRound{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5441,7 +5585,7 @@ func (x *BeginRound) String() string {
 func (*BeginRound) ProtoMessage() {}
 
 func (x *BeginRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5454,7 +5598,7 @@ func (x *BeginRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRound.ProtoReflect.Descriptor instead.
 func (*BeginRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BeginRound) GetCommit() string {
@@ -5484,7 +5628,7 @@ type DroppedHold struct {
 
 func (x *DroppedHold) Reset() {
 	*x = DroppedHold{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5496,7 +5640,7 @@ func (x *DroppedHold) String() string {
 func (*DroppedHold) ProtoMessage() {}
 
 func (x *DroppedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5509,7 +5653,7 @@ func (x *DroppedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedHold.ProtoReflect.Descriptor instead.
 func (*DroppedHold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DroppedHold) GetCommit() *Commit {
@@ -5537,7 +5681,7 @@ type BadFindings struct {
 
 func (x *BadFindings) Reset() {
 	*x = BadFindings{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5549,7 +5693,7 @@ func (x *BadFindings) String() string {
 func (*BadFindings) ProtoMessage() {}
 
 func (x *BadFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5562,7 +5706,7 @@ func (x *BadFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadFindings.ProtoReflect.Descriptor instead.
 func (*BadFindings) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BadFindings) GetRollout() string {
@@ -5596,7 +5740,7 @@ type Baseline struct {
 
 func (x *Baseline) Reset() {
 	*x = Baseline{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5608,7 +5752,7 @@ func (x *Baseline) String() string {
 func (*Baseline) ProtoMessage() {}
 
 func (x *Baseline) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5621,7 +5765,7 @@ func (x *Baseline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Baseline.ProtoReflect.Descriptor instead.
 func (*Baseline) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Baseline) GetStage() uint32 {
@@ -5676,7 +5820,7 @@ type Figure struct {
 
 func (x *Figure) Reset() {
 	*x = Figure{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5688,7 +5832,7 @@ func (x *Figure) String() string {
 func (*Figure) ProtoMessage() {}
 
 func (x *Figure) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5701,7 +5845,7 @@ func (x *Figure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Figure.ProtoReflect.Descriptor instead.
 func (*Figure) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Figure) GetQuery() string {
@@ -5743,7 +5887,7 @@ type EarlyWaves struct {
 
 func (x *EarlyWaves) Reset() {
 	*x = EarlyWaves{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5755,7 +5899,7 @@ func (x *EarlyWaves) String() string {
 func (*EarlyWaves) ProtoMessage() {}
 
 func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5768,7 +5912,7 @@ func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlyWaves.ProtoReflect.Descriptor instead.
 func (*EarlyWaves) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EarlyWaves) GetBuild() string {
@@ -5799,7 +5943,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5811,7 +5955,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5871,7 +6015,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5883,7 +6027,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5963,7 +6107,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5975,7 +6119,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6030,7 +6174,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xb3)\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x97*\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -6111,7 +6255,9 @@ const file_log_proto_rawDesc = "" +
 	"\vfree_commit\x18\x89\x04 \x01(\v2\x19.fleetwave.v1.CommitOrderH\x00R\n" +
 	"freeCommit\x12;\n" +
 	"\n" +
-	"accept_tip\x18\x98C \x01(\v2\x19.fleetwave.v1.CommitOrderH\x00R\tacceptTip\x12<\n" +
+	"accept_tip\x18\x98C \x01(\v2\x19.fleetwave.v1.CommitOrderH\x00R\tacceptTip\x12-\n" +
+	"\x03pin\x18\xc8L \x01(\v2\x18.fleetwave.v1.PinRequestH\x00R\x03pin\x123\n" +
+	"\x05unpin\x18\xc9L \x01(\v2\x1a.fleetwave.v1.UnpinRequestH\x00R\x05unpin\x12<\n" +
 	"\vbegin_round\x18\x8a\x04 \x01(\v2\x18.fleetwave.v1.BeginRoundH\x00R\n" +
 	"beginRound\x129\n" +
 	"\apublish\x18\xe6\x01 \x01(\v2\x1c.fleetwave.v1.PublishRequestH\x00R\apublish\x12<\n" +
@@ -6352,7 +6498,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xb1\x18\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xd9\x18\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x122\n" +
 	"\bunshared\x18\x99C \x01(\v2\x15.fleetwave.v1.ReleaseR\bunshared\x12)\n" +
@@ -6429,7 +6575,8 @@ const file_log_proto_rawDesc = "" +
 	"\x11freeze_ordered_ms\x18\xa9- \x01(\x03R\x0ffreezeOrderedMs\x12)\n" +
 	"\x10pause_ordered_ms\x18\xaa- \x01(\x03R\x0epauseOrderedMs\x12+\n" +
 	"\x11data_home_through\x18\xa4? \x01(\x04R\x0fdataHomeThrough\x125\n" +
-	"\fdata_folders\x18\xa5? \x01(\v2\x11.fleetwave.v1.RunR\vdataFolders\x1a<\n" +
+	"\fdata_folders\x18\xa5? \x01(\v2\x11.fleetwave.v1.RunR\vdataFolders\x12&\n" +
+	"\x04pins\x18\xc8L \x03(\v2\x11.fleetwave.v1.PinR\x04pins\x1a<\n" +
 	"\x0eGaveWayMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbb\x01\n" +
@@ -6503,7 +6650,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x05 \x01(\bR\n" +
 	"superseded\x12+\n" +
-	"\x12last_call_fleet_ms\x18\x06 \x01(\x03R\x0flastCallFleetMs\"\xf3\x02\n" +
+	"\x12last_call_fleet_ms\x18\x06 \x01(\x03R\x0flastCallFleetMs\"\x9f\x03\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
@@ -6516,7 +6663,16 @@ const file_log_proto_rawDesc = "" +
 	"\aculprit\x18\xd4/ \x01(\v2\x14.fleetwave.v1.CommitR\aculprit\x124\n" +
 	"\n" +
 	"land_again\x18\xd5/ \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\x12\x1a\n" +
-	"\bfleet_ms\x18\xd6/ \x01(\x03R\afleetMs\"\x9b\x02\n" +
+	"\bfleet_ms\x18\xd6/ \x01(\x03R\afleetMs\x12*\n" +
+	"\x03pin\x18\xc8L \x01(\v2\x17.fleetwave.v1.PinStatusR\x03pin\"\xc9\x01\n" +
+	"\x03Pin\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05hosts\x18\x02 \x01(\fR\x05hosts\x12/\n" +
+	"\arelease\x18\x03 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x18\n" +
+	"\aleaving\x18\x04 \x01(\fR\aleaving\x12\x0e\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12)\n" +
+	"\x05since\x18\a \x01(\v2\x13.fleetwave.v1.StampR\x05since\"\x9b\x02\n" +
 	"\x03Bar\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12)\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -6600,7 +6756,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -6638,235 +6794,245 @@ var file_log_proto_goTypes = []any{
 	(*Turns)(nil),                   // 33: fleetwave.v1.Turns
 	(*Recall)(nil),                  // 34: fleetwave.v1.Recall
 	(*Notice)(nil),                  // 35: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 36: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 37: fleetwave.v1.OrderReceipt
-	(*KeyRecords)(nil),              // 38: fleetwave.v1.KeyRecords
-	(*FileChange)(nil),              // 39: fleetwave.v1.FileChange
-	(*BeginRound)(nil),              // 40: fleetwave.v1.BeginRound
-	(*DroppedHold)(nil),             // 41: fleetwave.v1.DroppedHold
-	(*BadFindings)(nil),             // 42: fleetwave.v1.BadFindings
-	(*Baseline)(nil),                // 43: fleetwave.v1.Baseline
-	(*Figure)(nil),                  // 44: fleetwave.v1.Figure
-	(*EarlyWaves)(nil),              // 45: fleetwave.v1.EarlyWaves
-	nil,                             // 46: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 47: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 48: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 49: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 50: fleetwave.v1.CanaryRound.Side
-	nil,                             // 51: fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	nil,                             // 52: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 53: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 54: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 55: fleetwave.v1.Node
-	(*Goal)(nil),                    // 56: fleetwave.v1.Goal
-	(*MemberList)(nil),              // 57: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 58: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 59: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 60: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 61: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 62: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 63: fleetwave.v1.Keys
-	(*Service)(nil),                 // 64: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 65: fleetwave.v1.ServiceOrder
-	(*KeepRequest)(nil),             // 66: fleetwave.v1.KeepRequest
-	(*Secret)(nil),                  // 67: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 68: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 69: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 70: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 71: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 72: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 73: fleetwave.v1.RebuildRequest
-	(*CommitOrder)(nil),             // 74: fleetwave.v1.CommitOrder
-	(*PublishRequest)(nil),          // 75: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 76: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 77: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 78: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 79: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 80: fleetwave.v1.LiftBarRequest
-	(*HostNotes)(nil),               // 81: fleetwave.v1.HostNotes
-	(*ApproveRequest)(nil),          // 82: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 83: fleetwave.v1.Done
-	(Role)(0),                       // 84: fleetwave.v1.Role
-	(*Selector)(nil),                // 85: fleetwave.v1.Selector
-	(Cause)(0),                      // 86: fleetwave.v1.Cause
-	(*Run)(nil),                     // 87: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 88: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 89: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 90: fleetwave.v1.Access
-	(*Release)(nil),                 // 91: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 92: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 93: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 94: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 95: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 96: fleetwave.v1.Incident
-	(*Proposal)(nil),                // 97: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 98: fleetwave.v1.Source
-	(*ApplyServiceResponse)(nil),    // 99: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 100: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 101: fleetwave.v1.CanaryRun.Result
+	(*Pin)(nil),                     // 36: fleetwave.v1.Pin
+	(*Bar)(nil),                     // 37: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 38: fleetwave.v1.OrderReceipt
+	(*KeyRecords)(nil),              // 39: fleetwave.v1.KeyRecords
+	(*FileChange)(nil),              // 40: fleetwave.v1.FileChange
+	(*BeginRound)(nil),              // 41: fleetwave.v1.BeginRound
+	(*DroppedHold)(nil),             // 42: fleetwave.v1.DroppedHold
+	(*BadFindings)(nil),             // 43: fleetwave.v1.BadFindings
+	(*Baseline)(nil),                // 44: fleetwave.v1.Baseline
+	(*Figure)(nil),                  // 45: fleetwave.v1.Figure
+	(*EarlyWaves)(nil),              // 46: fleetwave.v1.EarlyWaves
+	nil,                             // 47: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 48: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 49: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 50: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 51: fleetwave.v1.CanaryRound.Side
+	nil,                             // 52: fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	nil,                             // 53: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 54: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 55: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 56: fleetwave.v1.Node
+	(*Goal)(nil),                    // 57: fleetwave.v1.Goal
+	(*MemberList)(nil),              // 58: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 59: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 60: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 61: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 62: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 63: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 64: fleetwave.v1.Keys
+	(*Service)(nil),                 // 65: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 66: fleetwave.v1.ServiceOrder
+	(*KeepRequest)(nil),             // 67: fleetwave.v1.KeepRequest
+	(*Secret)(nil),                  // 68: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 69: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 70: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 71: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 72: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 73: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 74: fleetwave.v1.RebuildRequest
+	(*CommitOrder)(nil),             // 75: fleetwave.v1.CommitOrder
+	(*PinRequest)(nil),              // 76: fleetwave.v1.PinRequest
+	(*UnpinRequest)(nil),            // 77: fleetwave.v1.UnpinRequest
+	(*PublishRequest)(nil),          // 78: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 79: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 80: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 81: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 82: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 83: fleetwave.v1.LiftBarRequest
+	(*HostNotes)(nil),               // 84: fleetwave.v1.HostNotes
+	(*ApproveRequest)(nil),          // 85: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 86: fleetwave.v1.Done
+	(Role)(0),                       // 87: fleetwave.v1.Role
+	(*Selector)(nil),                // 88: fleetwave.v1.Selector
+	(Cause)(0),                      // 89: fleetwave.v1.Cause
+	(*Run)(nil),                     // 90: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 91: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 92: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 93: fleetwave.v1.Access
+	(*Release)(nil),                 // 94: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 95: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 96: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 97: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 98: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 99: fleetwave.v1.Incident
+	(*Proposal)(nil),                // 100: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 101: fleetwave.v1.Source
+	(*PinStatus)(nil),               // 102: fleetwave.v1.PinStatus
+	(*ApplyServiceResponse)(nil),    // 103: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 104: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 105: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	53,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	53,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	54,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	55,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	54,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	54,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	55,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	56,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
-	37,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
-	56,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	38,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
+	57,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
 	2,   // 7: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	57,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	58,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 9: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	55,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	55,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	58,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	56,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	56,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	59,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 13: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	59,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	60,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	61,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	62,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	63,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	64,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	65,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	65,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	65,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	66,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	67,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	68,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	60,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	61,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	62,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	63,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	64,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	65,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	66,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	66,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	66,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	67,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	68,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	69,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
 	32,  // 26: fleetwave.v1.Command.rotate:type_name -> fleetwave.v1.Rotate
-	69,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	70,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 28: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	70,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	71,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
 	8,   // 30: fleetwave.v1.Command.give_up_builds:type_name -> fleetwave.v1.GiveUpBuilds
-	71,  // 31: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	72,  // 32: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	72,  // 31: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	73,  // 32: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	9,   // 33: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
 	9,   // 34: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	73,  // 35: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	74,  // 36: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
-	74,  // 37: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
-	74,  // 38: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
-	40,  // 39: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	75,  // 40: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	14,  // 41: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	76,  // 42: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	28,  // 43: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	77,  // 44: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	10,  // 45: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	11,  // 46: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	12,  // 47: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	16,  // 48: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	14,  // 49: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	78,  // 50: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	79,  // 51: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	80,  // 52: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	17,  // 53: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	18,  // 54: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	19,  // 55: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	81,  // 56: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
-	15,  // 57: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
-	34,  // 58: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	55,  // 59: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	82,  // 60: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	31,  // 61: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	83,  // 62: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	83,  // 63: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	42,  // 64: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
-	13,  // 65: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	55,  // 66: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	57,  // 67: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 68: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	55,  // 69: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	84,  // 70: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	53,  // 71: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	85,  // 72: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	46,  // 73: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	53,  // 74: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	43,  // 75: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
-	47,  // 76: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	86,  // 77: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	48,  // 78: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	49,  // 79: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	18,  // 80: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	50,  // 81: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	53,  // 82: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	53,  // 83: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	87,  // 84: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	88,  // 85: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 86: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	53,  // 87: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	55,  // 88: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 89: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	57,  // 90: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	24,  // 91: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	37,  // 92: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	89,  // 93: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	89,  // 94: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	67,  // 95: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	90,  // 96: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 97: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	38,  // 98: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	91,  // 99: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	64,  // 100: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	56,  // 101: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	42,  // 102: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	43,  // 103: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
-	45,  // 104: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	92,  // 105: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	93,  // 106: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	70,  // 107: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	36,  // 108: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	94,  // 109: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	9,   // 110: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	41,  // 111: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	25,  // 112: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	26,  // 113: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	51,  // 114: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	35,  // 115: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	35,  // 116: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	22,  // 117: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	34,  // 118: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	21,  // 119: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	95,  // 120: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	20,  // 121: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	96,  // 122: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	33,  // 123: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	29,  // 124: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	27,  // 125: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	27,  // 126: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	39,  // 127: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	87,  // 128: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	64,  // 129: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	91,  // 130: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	97,  // 131: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	67,  // 132: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	98,  // 133: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	52,  // 134: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	97,  // 135: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	91,  // 136: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	30,  // 137: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	91,  // 138: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	91,  // 139: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	53,  // 140: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	95,  // 141: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	96,  // 142: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	94,  // 143: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	94,  // 144: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	86,  // 145: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	53,  // 146: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	99,  // 147: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	55,  // 148: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	100, // 149: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	94,  // 150: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	53,  // 151: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	44,  // 152: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	101, // 153: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	95,  // 154: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	91,  // 155: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	156, // [156:156] is the sub-list for method output_type
-	156, // [156:156] is the sub-list for method input_type
-	156, // [156:156] is the sub-list for extension type_name
-	156, // [156:156] is the sub-list for extension extendee
-	0,   // [0:156] is the sub-list for field type_name
+	74,  // 35: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	75,  // 36: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	75,  // 37: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	75,  // 38: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
+	76,  // 39: fleetwave.v1.Command.pin:type_name -> fleetwave.v1.PinRequest
+	77,  // 40: fleetwave.v1.Command.unpin:type_name -> fleetwave.v1.UnpinRequest
+	41,  // 41: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	78,  // 42: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	14,  // 43: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	79,  // 44: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	28,  // 45: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	80,  // 46: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	10,  // 47: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	11,  // 48: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	12,  // 49: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	16,  // 50: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	14,  // 51: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	81,  // 52: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	82,  // 53: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	83,  // 54: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	17,  // 55: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	18,  // 56: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	19,  // 57: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	84,  // 58: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
+	15,  // 59: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
+	34,  // 60: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	56,  // 61: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	85,  // 62: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	31,  // 63: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	86,  // 64: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	86,  // 65: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	43,  // 66: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	13,  // 67: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	56,  // 68: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	58,  // 69: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 70: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	56,  // 71: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	87,  // 72: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	54,  // 73: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	88,  // 74: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	47,  // 75: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	54,  // 76: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	44,  // 77: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
+	48,  // 78: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	89,  // 79: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	49,  // 80: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	50,  // 81: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	18,  // 82: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	51,  // 83: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	54,  // 84: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	54,  // 85: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	90,  // 86: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	91,  // 87: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 88: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	54,  // 89: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	56,  // 90: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 91: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	58,  // 92: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	24,  // 93: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	38,  // 94: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	92,  // 95: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	92,  // 96: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	68,  // 97: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	93,  // 98: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 99: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	39,  // 100: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	94,  // 101: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	65,  // 102: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	57,  // 103: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	43,  // 104: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	44,  // 105: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
+	46,  // 106: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	95,  // 107: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	96,  // 108: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	71,  // 109: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	37,  // 110: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	97,  // 111: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	9,   // 112: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	42,  // 113: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	25,  // 114: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	26,  // 115: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	52,  // 116: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	35,  // 117: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	35,  // 118: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	22,  // 119: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	34,  // 120: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	21,  // 121: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	98,  // 122: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	20,  // 123: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	99,  // 124: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	33,  // 125: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	29,  // 126: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	27,  // 127: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	27,  // 128: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	40,  // 129: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	90,  // 130: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	36,  // 131: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
+	65,  // 132: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	94,  // 133: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	100, // 134: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	68,  // 135: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	101, // 136: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	53,  // 137: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	100, // 138: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	94,  // 139: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	30,  // 140: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	94,  // 141: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	94,  // 142: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	54,  // 143: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	98,  // 144: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	99,  // 145: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	97,  // 146: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	97,  // 147: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	102, // 148: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
+	94,  // 149: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
+	54,  // 150: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
+	89,  // 151: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	54,  // 152: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	103, // 153: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	56,  // 154: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	104, // 155: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	97,  // 156: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	54,  // 157: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	45,  // 158: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	105, // 159: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	98,  // 160: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	94,  // 161: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	162, // [162:162] is the sub-list for method output_type
+	162, // [162:162] is the sub-list for method input_type
+	162, // [162:162] is the sub-list for extension type_name
+	162, // [162:162] is the sub-list for extension extendee
+	0,   // [0:162] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -6918,6 +7084,8 @@ func file_log_proto_init() {
 		(*Command_HoldCommit)(nil),
 		(*Command_FreeCommit)(nil),
 		(*Command_AcceptTip)(nil),
+		(*Command_Pin)(nil),
+		(*Command_Unpin)(nil),
 		(*Command_BeginRound)(nil),
 		(*Command_Publish)(nil),
 		(*Command_BeginIncident)(nil),
@@ -6953,14 +7121,14 @@ func file_log_proto_init() {
 		(*Command_KeepHome)(nil),
 	}
 	file_log_proto_msgTypes[1].OneofWrappers = []any{}
-	file_log_proto_msgTypes[43].OneofWrappers = []any{}
+	file_log_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -100,6 +100,10 @@ const (
 	ControlFreeCommitProcedure = "/fleetwave.v1.Control/FreeCommit"
 	// ControlAcceptTipProcedure is the fully-qualified name of the Control's AcceptTip RPC.
 	ControlAcceptTipProcedure = "/fleetwave.v1.Control/AcceptTip"
+	// ControlPinProcedure is the fully-qualified name of the Control's Pin RPC.
+	ControlPinProcedure = "/fleetwave.v1.Control/Pin"
+	// ControlUnpinProcedure is the fully-qualified name of the Control's Unpin RPC.
+	ControlUnpinProcedure = "/fleetwave.v1.Control/Unpin"
 	// ControlPublishProcedure is the fully-qualified name of the Control's Publish RPC.
 	ControlPublishProcedure = "/fleetwave.v1.Control/Publish"
 	// ControlListHostsProcedure is the fully-qualified name of the Control's ListHosts RPC.
@@ -226,6 +230,11 @@ type ControlClient interface {
 	FreeCommit(context.Context, *api.CommitOrder) (*api.Done, error)
 	// Lets builders follow the branch to a tip that is no plain fast-forward. The commits that it lacks are dropped.
 	AcceptTip(context.Context, *api.CommitOrder) (*api.Done, error)
+	// Keeps up to half of a service's hosts on their stable release. Rollouts neither reach nor count them. They still get new secrets,
+	// and a rollback of that release moves them.
+	Pin(context.Context, *api.PinRequest) (*api.Done, error)
+	// Lets pinned hosts go to the stable release, as soon as no rollout is running.
+	Unpin(context.Context, *api.UnpinRequest) (*api.Done, error)
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
 	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
@@ -442,6 +451,18 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("AcceptTip")),
 			connect.WithClientOptions(opts...),
 		),
+		pin: connect.NewClient[api.PinRequest, api.Done](
+			httpClient,
+			baseURL+ControlPinProcedure,
+			connect.WithSchema(controlMethods.ByName("Pin")),
+			connect.WithClientOptions(opts...),
+		),
+		unpin: connect.NewClient[api.UnpinRequest, api.Done](
+			httpClient,
+			baseURL+ControlUnpinProcedure,
+			connect.WithSchema(controlMethods.ByName("Unpin")),
+			connect.WithClientOptions(opts...),
+		),
 		publish: connect.NewClient[api.PublishRequest, api.Done](
 			httpClient,
 			baseURL+ControlPublishProcedure,
@@ -606,6 +627,8 @@ type controlClient struct {
 	holdCommit       *connect.Client[api.CommitOrder, api.Done]
 	freeCommit       *connect.Client[api.CommitOrder, api.Done]
 	acceptTip        *connect.Client[api.CommitOrder, api.Done]
+	pin              *connect.Client[api.PinRequest, api.Done]
+	unpin            *connect.Client[api.UnpinRequest, api.Done]
 	publish          *connect.Client[api.PublishRequest, api.Done]
 	listHosts        *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
 	changeNode       *connect.Client[api.ChangeNodeRequest, api.Node]
@@ -873,6 +896,24 @@ func (c *controlClient) AcceptTip(ctx context.Context, req *api.CommitOrder) (*a
 	return nil, err
 }
 
+// Pin calls fleetwave.v1.Control.Pin.
+func (c *controlClient) Pin(ctx context.Context, req *api.PinRequest) (*api.Done, error) {
+	response, err := c.pin.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Unpin calls fleetwave.v1.Control.Unpin.
+func (c *controlClient) Unpin(ctx context.Context, req *api.UnpinRequest) (*api.Done, error) {
+	response, err := c.unpin.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Publish calls fleetwave.v1.Control.Publish.
 func (c *controlClient) Publish(ctx context.Context, req *api.PublishRequest) (*api.Done, error) {
 	response, err := c.publish.CallUnary(ctx, connect.NewRequest(req))
@@ -1109,6 +1150,11 @@ type ControlHandler interface {
 	FreeCommit(context.Context, *api.CommitOrder) (*api.Done, error)
 	// Lets builders follow the branch to a tip that is no plain fast-forward. The commits that it lacks are dropped.
 	AcceptTip(context.Context, *api.CommitOrder) (*api.Done, error)
+	// Keeps up to half of a service's hosts on their stable release. Rollouts neither reach nor count them. They still get new secrets,
+	// and a rollback of that release moves them.
+	Pin(context.Context, *api.PinRequest) (*api.Done, error)
+	// Lets pinned hosts go to the stable release, as soon as no rollout is running.
+	Unpin(context.Context, *api.UnpinRequest) (*api.Done, error)
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
 	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
@@ -1321,6 +1367,18 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("AcceptTip")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlPinHandler := connect.NewUnaryHandlerSimple(
+		ControlPinProcedure,
+		svc.Pin,
+		connect.WithSchema(controlMethods.ByName("Pin")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlUnpinHandler := connect.NewUnaryHandlerSimple(
+		ControlUnpinProcedure,
+		svc.Unpin,
+		connect.WithSchema(controlMethods.ByName("Unpin")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlPublishHandler := connect.NewUnaryHandlerSimple(
 		ControlPublishProcedure,
 		svc.Publish,
@@ -1509,6 +1567,10 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlFreeCommitHandler.ServeHTTP(w, r)
 		case ControlAcceptTipProcedure:
 			controlAcceptTipHandler.ServeHTTP(w, r)
+		case ControlPinProcedure:
+			controlPinHandler.ServeHTTP(w, r)
+		case ControlUnpinProcedure:
+			controlUnpinHandler.ServeHTTP(w, r)
 		case ControlPublishProcedure:
 			controlPublishHandler.ServeHTTP(w, r)
 		case ControlListHostsProcedure:
@@ -1668,6 +1730,14 @@ func (UnimplementedControlHandler) FreeCommit(context.Context, *api.CommitOrder)
 
 func (UnimplementedControlHandler) AcceptTip(context.Context, *api.CommitOrder) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.AcceptTip is not implemented"))
+}
+
+func (UnimplementedControlHandler) Pin(context.Context, *api.PinRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Pin is not implemented"))
+}
+
+func (UnimplementedControlHandler) Unpin(context.Context, *api.UnpinRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Unpin is not implemented"))
 }
 
 func (UnimplementedControlHandler) Publish(context.Context, *api.PublishRequest) (*api.Done, error) {

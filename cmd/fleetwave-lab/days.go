@@ -9,8 +9,7 @@ import (
 )
 
 // replayDay prints all that happens on one day, or on what is left of it after shrinking.
-func replayDay(seed uint64, shrink bool) error {
-	plan := day.Draw(seed)
+func replayDay(plan day.Day, shrink bool) error {
 	if shrink {
 		plan = explore.ShrinkDay(plan)
 	}
@@ -20,12 +19,12 @@ func replayDay(seed uint64, shrink bool) error {
 }
 
 // playDays says, for each rule that is broken, on how many days and on which first.
-func playDays(first, count uint64, shrink bool) error {
+func playDays(draw func(seed uint64) day.Day, first, count uint64, shrink bool) error {
 	var all []explore.Report
 	var firsts []explore.DayReport
 	broken := map[string]int{}
 	for _, r := range inParallel(int(count), func(i int) explore.DayReport {
-		r := explore.RunDay(day.Draw(first+uint64(i)), nil)
+		r := explore.RunDay(draw(first+uint64(i)), nil)
 		announce(r.Report)
 		return r
 	}) {
@@ -38,7 +37,7 @@ func playDays(first, count uint64, shrink bool) error {
 		r := firsts[i]
 		text := fmt.Sprintf("%s is broken on %d days, first with seed %d\n", r.Rule, broken[r.Rule], r.Seed)
 		if shrink {
-			short := explore.ShrinkDay(day.Draw(r.Seed))
+			short := explore.ShrinkDay(draw(r.Seed))
 			text += fmt.Sprintf("%v  => %s\n", short, explore.RunDay(short, nil).Violations[0])
 		}
 		return text

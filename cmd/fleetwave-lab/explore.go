@@ -5,10 +5,12 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fleetwave/fleetwave/internal/lab/day"
 	"github.com/fleetwave/fleetwave/internal/lab/explore"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 )
@@ -23,14 +25,20 @@ func exploreCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			debug.SetGCPercent(seedsGCPercent)
-			if days && cmd.Flags().Changed("seed") {
-				return replayDay(replay, shrink)
-			} else if days {
-				return playDays(first, seeds, shrink)
-			}
 			mix, err := explore.ParseMix(with, without)
 			if err != nil {
 				return err
+			}
+			draw := day.Draw
+			if days && slices.ContainsFunc(with, func(name string) bool { return name != string(explore.Pins) }) {
+				return fmt.Errorf("days draw their own features: only %s can be added", explore.Pins)
+			} else if mix[explore.Pins] {
+				draw = func(seed uint64) day.Day { return day.Draw(seed).WithPins() }
+			}
+			if days && cmd.Flags().Changed("seed") {
+				return replayDay(draw(replay), shrink)
+			} else if days {
+				return playDays(draw, first, seeds, shrink)
 			}
 			if cmd.Flags().Changed("seed") {
 				return summariseSeeds([]explore.Report{explore.Run(replay, mix, os.Stdout)})
@@ -45,7 +53,6 @@ func exploreCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&without, "without", nil, "give no seed these `features`")
 	cmd.Flags().BoolVar(&days, "days", false, "play ordinary days, with many orders and few faults, and hold them against what operators were told")
 	cmd.Flags().BoolVar(&shrink, "shrink", false, "with --days: cut the first day that breaks each rule down to the steps that it needs")
-	cmd.MarkFlagsMutuallyExclusive("days", "with")
 	cmd.MarkFlagsMutuallyExclusive("days", "without")
 	return cmd
 }

@@ -14,6 +14,11 @@ func MaxRunBytes(s *api.Service) int {
 	return roomForSettings / copiesInGoal(s, 0)
 }
 
+// MaxRunBytesWithPins is that for a service with so many pins. Each has up to two assignments, which name its release twice.
+func MaxRunBytesWithPins(s *api.Service, pins int) int {
+	return roomForSettings / (roomForSettings/MaxRunBytes(s) + 4*pins)
+}
+
 // copiesInGoal is how often a goal can have the settings, with so many groups of canaries.
 func copiesInGoal(s *api.Service, groups int) int {
 	stages := max(1, len(s.GetStages()))

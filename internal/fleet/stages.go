@@ -18,6 +18,8 @@ const (
 
 	// StageGroupPrefix begins the name of the permit group of every stage but the last, whose group is "".
 	StageGroupPrefix = "stage-"
+	// PinGroupPrefix begins the name of the permit group of a pin's hosts.
+	PinGroupPrefix = "pin-"
 )
 
 // StageOf returns the position of the stage that a member belongs to. It is 0 if there are no stages.

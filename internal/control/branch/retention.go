@@ -77,7 +77,7 @@ func (br *Branch) neededBuilds(queued, spare int) map[string]bool {
 		br.hosts.Running().GetRelease().GetBuild(): true,
 		br.NextBuild().GetId():                     true,
 	}
-	for _, release := range br.hosts.KeptReleases() {
+	for _, release := range append(br.hosts.KeptReleases(), br.hosts.PinnedReleases()...) {
 		needed[release.Build] = true
 	}
 	for _, e := range br.interimBases() {

@@ -78,7 +78,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		Incident: proto.CloneOf(cmp.Or(svc.Incident(api.Incident_KIND_PROGRAMS), svc.Incident(api.Incident_KIND_BUILDS))),
 	}
 	status.Shortage = proto.CloneOf(s.shortage(svc))
-	status.LacksReplace = svc.LacksReplace()
+	status.LacksReplace, status.Pins = svc.LacksReplace(), s.pins(svc)
 	s.addWhatWaitsDoNotShow(status, svc)
 	if s.Now() > s.Began+buildqueue.LostAfter {
 		status.LostBuild = s.Stores.LostBuild(svc)
@@ -178,14 +178,14 @@ func (s statusReader) listCommits(status *api.ServiceStatus, svc *state.Service)
 
 // health says whether a service is up.
 func (s statusReader) health(svc *state.Service) *api.ServiceHealth {
-	counted := svc.Counted()
+	counted := svc.CountedOrPinned()
 	withAny := func(kind api.Fact_Kind) *roaring.Bitmap { return s.Reports.HostsWithAny(svc.Name(), kind) }
 	up, returning := withAny(api.Fact_KIND_HEALTHY), s.Returning(svc, anyRelease)
 	healthy := roaring.AndNot(roaring.And(counted, s.Reports.HealthyOn(svc, anyRelease)), returning)
 	down, fallenBack := roaring.New(), roaring.New()
-	for stage := range svc.Stages {
-		if stable := svc.StableIn(stage); stable != nil {
-			hosts := roaring.And(counted, svc.HostsIn(stage))
+	for _, holding := range svc.Holdings() {
+		if stable := holding.Release; stable != nil {
+			hosts := roaring.And(counted, holding.Hosts)
 			down.Or(roaring.AndNot(hosts, up))
 			hosts.And(s.Reports.Hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, stable.Rollout))
 			fallenBack.Or(roaring.AndNot(hosts, s.Reports.Hosts(svc.Name(), api.Fact_KIND_HEALTHY, stable.Id)))

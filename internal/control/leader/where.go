@@ -109,15 +109,21 @@ func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	live.And(svc.Members())
 	where.HostCount, where.LiveHosts = uint32(fleet.Count(svc.Members())), uint32(fleet.Count(live))
 	where.CanaryHosts, where.LiveCanaryHosts = uint32(fleet.Count(canaries)), uint32(live.AndCardinality(canaries))
-	if where.Stage == fleet.CommitUnknown {
+	if among := svc.Pinned(); where.Stage == fleet.CommitUnknown || !among.IsEmpty() {
+		if where.Stage == fleet.CommitUnknown {
+			among = roaring.AndNot(svc.Members(), canaries)
+		}
 		unsure := s.Reports.HealthyOn(svc, func(release *api.Release) bool { return svc.ContentsOf(release).CannotTell(c) })
-		where.UnknownHosts = uint32(fleet.Count(roaring.AndNot(roaring.And(unsure, svc.Members()), canaries)))
+		where.UnknownHosts = uint32(unsure.AndCardinality(among))
 	}
 	keeping := roaring.New() // the hosts that return to a release which has it too
-	for stage := range svc.Stages {
-		if hasIt(svc.StableIn(stage)) {
-			keeping.Or(svc.HostsIn(stage))
+	for _, holding := range svc.Holdings() {
+		if hasIt(holding.Release) {
+			keeping.Or(holding.Hosts)
 		}
+	}
+	if where.Stage == fleet.CommitLive || where.Stage == fleet.CommitRollingOut {
+		where.Explanation += fleet.Suffix("\n", s.explainPins(svc, c))
 	}
 	if hasIt(svc.Stable()) {
 		keeping.Or(canaries)

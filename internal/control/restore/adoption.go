@@ -31,6 +31,7 @@ func (k Keeper) keepGoal(cmd *api.Command, last *api.Goal) error {
 	k.RenumberSinceLoss(last)
 	wave, _ := waveIn(stages)
 	recorded := k.Summarise(stages[0].wave.GetRelease(), wave != nil)
+	k.adoptPins(last)
 	k.forgetWhatHostsRun(cmd, last)
 	k.recordLostRollbacks(last, stages[0])
 	for i, stage := range slices.Backward(stages) {

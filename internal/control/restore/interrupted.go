@@ -2,6 +2,7 @@ package restore
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -84,7 +85,8 @@ func (k Keeper) recallLost(last *api.Goal, decided *api.Stamp) {
 		k.RecallRelease(wave.Release, fleet.EncodeHosts(k.HostsIn(stage)), decided)
 	}
 	for _, a := range append(slices.Clone(last.Assignments), &api.Assignment{Release: last.Stable}) {
-		if a.Release != nil && !fleet.IsCanaryGroup(a.Group) && !isSettled(a.Release) {
+		stillPinned := k.Pinned().Intersects(fleet.Hosts(a.Hosts)) && strings.HasPrefix(a.Group, fleet.PinGroupPrefix)
+		if a.Release != nil && !fleet.IsCanaryGroup(a.Group) && !stillPinned && !isSettled(a.Release) {
 			k.RecallRelease(a.Release, fleet.EncodeHosts(k.Members()), decided)
 			settled = append(settled, a.Release)
 		}
@@ -103,7 +105,7 @@ func (k Keeper) adoptTurnsBack(last *api.Goal) {
 		}
 	}
 	for stage := range k.Stages {
-		if hosts := k.HostsIn(stage); hosts.Intersects(waiting) {
+		if hosts := k.HostsPlacedIn(stage); hosts.Intersects(waiting) {
 			waiting.Or(roaring.AndNot(hosts, k.Canaries()))
 		}
 	}

@@ -48,7 +48,7 @@ func (k Keeper) AwaitOperator() bool {
 // CheckNoLoss refuses the orders that would seem to move hosts, while those get no goal.
 func (k Keeper) CheckNoLoss(cmd *api.Command) error {
 	switch cmd.Kind.(type) {
-	case *api.Command_StartRollout, *api.Command_Rollback, *api.Command_Steer, *api.Command_Thaw:
+	case *api.Command_StartRollout, *api.Command_Rollback, *api.Command_Steer, *api.Command_Thaw, *api.Command_Pin, *api.Command_Unpin:
 		if k.Loss != nil {
 			return rejection.Conflictf("the controllers may have lost decisions about %s: first say what its hosts are to run, with `fleetwave keep %[1]s`", k.Name())
 		}
@@ -200,6 +200,9 @@ func (k Keeper) keepRecord(cmd *api.Command, last *api.Goal) error {
 	err := cmp.Or(k.checkNotWithdrawn(last, releases...), k.checkNothingMoves(last, next...), k.checkSomebodyHas(last, next...))
 	if err == nil {
 		k.RenumberSinceLoss(last)
+		if last != nil {
+			k.adoptPins(last)
+		}
 		k.endAsInGoal(cmd, last)
 	}
 	return err
@@ -255,7 +258,7 @@ func (k Keeper) checkSomebodyHas(last *api.Goal, releases ...*api.Release) error
 	return nil
 }
 
-// keepBuild makes a build the only good one of every stage, with the newest settings.
+// keepBuild makes a build the only good one of every stage, with the newest settings. It ends every pin.
 func (k Keeper) keepBuild(cmd *api.Command, prefix string, last *api.Goal) error {
 	build, err := branch.FindBuild(prefix, k.Builds)
 	if err != nil {
@@ -277,6 +280,7 @@ func (k Keeper) keepBuild(cmd *api.Command, prefix string, last *api.Goal) error
 	k.NameCommitOf(release)
 	k.skipLostSequences(cmd.LastGoal)
 	k.AdoptAsShipped(release)
+	k.Pins = nil
 	k.forgetWhatHostsRun(cmd, last)
 	for i, stage := range k.Stages {
 		k.Stages[i] = &api.StageRecord{Hosts: stage.Hosts, Good: []*api.Release{release}}

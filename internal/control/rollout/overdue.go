@@ -83,7 +83,7 @@ func (t *Rollbacks) updateRecall(svc *state.Service, recall *api.Recall, hosts *
 	// excluded, or when a later success has named it as missing.
 	hosts.overdue = roaring.And(hosts.all, stillServing)
 	if !recall.Superseded {
-		hosts.overdue.Or(roaring.And(hosts.all, svc.Counted()))
+		hosts.overdue.Or(roaring.And(hosts.all, svc.CountedOrPinned()))
 	}
 }
 
@@ -136,13 +136,18 @@ func (t *Rollbacks) OverdueHosts() *api.OverdueHosts {
 	}
 }
 
-// mayServeAgain returns the hosts of the stages whose goal is a recalled release again, because it only ran out of time or its bar was lifted.
+// mayServeAgain returns the hosts of the stages and pins whose goal is a recalled release again, because it only ran out of time or its bar was lifted.
 func (t *Term) mayServeAgain(svc *state.Service, recall *api.Recall) *roaring.Bitmap {
 	hosts, running := roaring.New(), svc.Running()
 	for stage := range svc.Stages {
 		rollingOut := running.GetRelease().GetId() == recall.Release && int(running.GetStageIndex()) == stage
 		if rollingOut || svc.StableIn(stage).GetId() == recall.Release {
 			hosts.Or(svc.HostsIn(stage))
+		}
+	}
+	for _, pin := range svc.Pins {
+		if pin.Release.GetId() == recall.Release {
+			hosts.Or(svc.HostsOfPin(pin))
 		}
 	}
 	return hosts

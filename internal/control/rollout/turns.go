@@ -128,7 +128,7 @@ func (t *Term) NextTurnBack(svc *state.Service) Decision {
 	for _, release := range turns.Leaving {
 		lingering.Or(roaring.And(waiting, t.Reports.Hosts(svc.Name(), api.Fact_KIND_HEALTHY, release)))
 	}
-	switching := roaring.Or(roaring.And(admitted, svc.Counted()), roaring.And(roaring.Or(admitted, waiting), t.Reports.Present()))
+	switching := roaring.Or(roaring.And(admitted, svc.CountedOrPinned()), roaring.And(roaring.Or(admitted, waiting), t.Reports.Present()))
 	switching.And(svc.Members())
 	switching.AndNot(roaring.Or(lingering, t.reportedOfStable(svc, api.Fact_KIND_HEALTHY, (*api.Release).GetId)))
 
@@ -171,18 +171,18 @@ func (t *Term) allAccountedFor(hosts *roaring.Bitmap) bool {
 func (t *Term) stagesTakingTurns(svc *state.Service) *roaring.Bitmap {
 	all, taking := roaring.New(), roaring.Or(fleet.Hosts(svc.Turns.Waiting), fleet.Hosts(svc.Turns.Admitted))
 	for stage := range svc.Stages {
-		if hosts := svc.HostsIn(stage); hosts.Intersects(taking) {
+		if hosts := svc.HostsPlacedIn(stage); hosts.Intersects(taking) {
 			all.Or(hosts)
 		}
 	}
 	return all
 }
 
-// reportedOfStable returns the hosts that report a fact about the stable release of their own stage.
+// reportedOfStable returns the hosts that report a fact about the stable release of their own stage, or that of their pin.
 func (t *Term) reportedOfStable(svc *state.Service, kind api.Fact_Kind, subject func(*api.Release) string) *roaring.Bitmap {
 	all := roaring.New()
-	for stage := range svc.Stages {
-		all.Or(roaring.And(svc.HostsIn(stage), t.Reports.Hosts(svc.Name(), kind, subject(svc.StableIn(stage)))))
+	for _, holding := range svc.Holdings() {
+		all.Or(roaring.And(holding.Hosts, t.Reports.Hosts(svc.Name(), kind, subject(holding.Release))))
 	}
 	return all
 }

@@ -39,7 +39,12 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 		return tr.enterStage(kind.EnterStage)
 	case *api.Command_RegroupStages:
 		tr.regroup(tr.Running())
+		tr.tendPins()
 		return nil, nil
+	case *api.Command_Pin:
+		return nil, tr.pin(cmd.By, kind.Pin)
+	case *api.Command_Unpin:
+		return nil, tr.unpin(cmd.By, kind.Unpin)
 	case *api.Command_NameOldRelease:
 		return nil, tr.nameOldRelease(kind.NameOldRelease)
 	case *api.Command_NoteBadFindings:
@@ -101,5 +106,5 @@ func (tr Editor) Follow(record *api.ServiceRecord, newSpec bool) {
 func (tr Editor) Clear() {
 	tr.DropReleases(func(*api.Release) bool { return true })
 	tr.editBranch().Clear()
-	tr.Changes, tr.Recalls, tr.Turns, tr.EarlyWaves = nil, nil, nil, nil
+	tr.Changes, tr.Recalls, tr.Turns, tr.EarlyWaves, tr.Pins = nil, nil, nil, nil, nil
 }

@@ -5,10 +5,12 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/branch"
 )
 
-// BarRelease bars a release's build, unless a stage has it as its stable one, and takes it out of every stage.
+// BarRelease bars a release's build, unless a stage has it as its stable one, and takes it out of every stage and pin.
 func (tr Editor) BarRelease(release *api.Release, bar *api.Bar) {
 	if tr.editBranch().AddBar(release, bar) {
-		tr.DropReleases(func(r *api.Release) bool { return r.Build == bar.Build })
+		barred := func(r *api.Release) bool { return r.Build == bar.Build }
+		tr.DropReleases(barred)
+		tr.recall(tr.overridePins(barred), nil)
 	}
 }
 

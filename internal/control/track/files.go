@@ -104,7 +104,7 @@ func (tr *Track) checkStagesKeepFiles(spec *api.Service, hosts *roaring.Bitmap, 
 		if left == nil {
 			continue
 		}
-		for number := range roaring.Values(roaring.And(tr.HostsIn(from), hosts)) {
+		for number := range roaring.Values(roaring.And(tr.HostsPlacedIn(from), hosts)) {
 			host := node(number)
 			to := fleet.StageOf(spec.Stages, host)
 			if next := tr.StableIn(to); to > from && next != nil && fleet.DroppedFolder(left, next.Run) != "" && fleet.Selects(spec.Hosts, host) {

@@ -30,7 +30,7 @@ func (tr *Track) trafficPolicy() *api.TrafficPolicy {
 // assignments lists the hosts that are to run something other than the stable release. Every policy that moves hosts
 // adds its assignments here. Which permits must run out first, and which hosts are sent the goal, follows from the list.
 func (tr *Track) assignments() []*api.Assignment {
-	assignments := tr.canaryAssignments()
+	assignments := append(tr.pinAssignments(), tr.canaryAssignments()...)
 	for stage := range tr.LastStage() + 1 {
 		assignments = append(assignments, tr.turnAssignments(stage)...)
 		if r := tr.Running(); len(r.GetWaves()) > 0 && int(r.StageIndex) == stage {

@@ -8,7 +8,7 @@ import (
 
 // checkMoveOfAddress refuses settings to which hosts could not switch, from a release that they run, without failing clients.
 func (tr *Track) checkMoveOfAddress(next *api.Run) error {
-	releases := []*api.Release{tr.Running().GetRelease()}
+	releases := append(tr.PinnedReleases(), tr.Running().GetRelease())
 	for stage := range tr.Stages {
 		releases = append(releases, tr.StableIn(stage))
 	}

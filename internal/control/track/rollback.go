@@ -331,7 +331,9 @@ func (tr Editor) removeFromStages(f fault, decided *api.Stamp) {
 			}
 		}
 	}
-	tr.recallReplaced(left, decided)
+	// A pin may hold an earlier success of the very code that is objected to.
+	pinned := tr.overridePins(func(r *api.Release) bool { return f.covers(r) || sameCode(r, f.origin) && !sameCode(r, f.before) })
+	tr.recall(append(tr.replacedSince(left), pinned...), decided)
 	tr.RefillGates()
 }
 
@@ -380,20 +382,28 @@ func (tr *Track) StableReleases() (releases []*api.Release) {
 	return releases
 }
 
-// recallReplaced starts the rollback deadlines for the stages that no longer have these stable releases.
-func (tr Editor) recallReplaced(left []*api.Release, decided *api.Stamp) {
+// replacedSince returns the hosts of the stages that no longer have these stable releases.
+func (tr *Track) replacedSince(stable []*api.Release) (left []Holding) {
+	for i, r := range stable {
+		if r != nil && r != tr.StableIn(i) {
+			left = append(left, Holding{tr.HostsIn(i), r})
+		}
+	}
+	return left
+}
+
+// recall starts the rollback deadlines for hosts that are to leave their releases.
+func (tr Editor) recall(left []Holding, decided *api.Stamp) {
 	var undone []*api.Release
 	hosts := map[[2]string]*roaring.Bitmap{}
-	for i, r := range left {
-		if r == nil || r == tr.StableIn(i) {
-			continue
-		}
-		// Stages share a rollout if they were made after it.
+	for _, holding := range left {
+		// Stages share a rollout if they were made after it, and a pin shares its stage's.
+		r := holding.Release
 		key := [2]string{r.Rollout, r.Id}
 		if hosts[key] == nil {
 			undone, hosts[key] = append(undone, r), roaring.New()
 		}
-		hosts[key].Or(tr.HostsIn(i))
+		hosts[key].Or(holding.Hosts)
 	}
 	for _, r := range undone {
 		tr.RecallRelease(r, fleet.EncodeHosts(hosts[[2]string{r.Rollout, r.Id}]), decided)

@@ -111,6 +111,7 @@ func (tr Editor) startRollout(cmd *api.Command, req *api.StartRolloutRequest) (*
 	r.Reason, r.Policy = fleet.Line(req.Reason, rejection.MaxSentenceBytes), cmp.Or(req.Policy, r.Policy)
 	r.BegunFleetMs = min(req.BegunFleetMs, tr.registry.Now().FleetMs)
 	tr.accept(r, changes)
+	tr.holdWaitingPins()
 	if tr.FrozenBecause != "" {
 		tr.DespiteFreezeSequence = r.Release.Sequence
 	}
@@ -516,7 +517,7 @@ func (tr Editor) markShipped(r *api.Rollout) {
 // checkGrouped refuses a rollout that the leader has decided on just before a host got other labels.
 func (tr *Track) checkGrouped() error {
 	if !TakingTurnsBack(tr.Turns) && tr.NeedsRegrouping() {
-		return rejection.Conflictf("a host of %s has yet to move to its stage", tr.Name())
+		return rejection.Conflictf("a host of %s has yet to move to its stage, or into or out of a pin", tr.Name())
 	}
 	return nil
 }

@@ -180,8 +180,8 @@ func (tr Editor) takeVersionAway(w withdrawal, bad *api.SecretRef, previous *api
 		tr.editBranch().CancelRounds("a version of secret " + bad.Name + " was taken back: " + w.reason)
 	}
 	left := tr.StableReleases()
-	tr.swapVersion(hasIt, previous)
-	tr.recallReplaced(left, w.decided)
+	pinned := tr.swapVersion(hasIt, previous)
+	tr.recall(append(tr.replacedSince(left), pinned...), w.decided)
 	tr.RefillGates()
 	tr.markSuccessesWithdrawn(w, func(r *api.Release) bool {
 		rollout := tr.Rollout(r.Rollout)
@@ -228,8 +228,9 @@ func (tr *Track) versionsToSwap(name string) (bad *api.SecretRef, previous *api.
 	return bad, previous, nil
 }
 
-// swapVersion gives some releases another version of a secret. A release that was nothing but the old version goes.
-func (tr Editor) swapVersion(hasIt func(*api.Release) bool, version *api.Secret) {
+// swapVersion gives some releases another version of a secret. A release that was nothing but the old version goes. It returns
+// what pinned hosts are to leave.
+func (tr Editor) swapVersion(hasIt func(*api.Release) bool, version *api.Secret) (pinned []Holding) {
 	swapped := func(r *api.Release) *api.Release {
 		if !hasIt(r) {
 			return r
@@ -267,4 +268,10 @@ func (tr Editor) swapVersion(hasIt func(*api.Release) bool, version *api.Secret)
 			w.Release = swapped(w.Release)
 		}
 	}
+	for _, pin := range tr.Pins {
+		if left := pin.Release; swapped(left) != left {
+			pinned, pin.Release = append(pinned, Holding{tr.HostsOfPin(pin), left}), swapped(left)
+		}
+	}
+	return pinned
 }

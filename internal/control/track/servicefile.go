@@ -20,7 +20,7 @@ func (tr Editor) PrepareForFile(cmd *api.Command, spec *api.Service) error {
 	if err := tr.checkSecretsUsable(spec.Run); err != nil {
 		return err
 	}
-	if err := tr.checkRoomInGoal(spec); err != nil {
+	if err := cmp.Or(tr.checkRoomInGoal(spec), tr.checkRoomForPins(spec, len(tr.Pins))); err != nil {
 		return err
 	}
 	if err := tr.checkMoveOfAddress(spec.Run); err != nil {

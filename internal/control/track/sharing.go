@@ -8,13 +8,13 @@ import (
 )
 
 // A file that states start-first lets two programs share their files. That is no part of a release, but it speaks of the file's own settings, and
-// with --hold of the next build. So it is not in force while a stage still has, or has gone back to, the release from before.
+// with --hold of the next build. So it is not in force while a stage or a pin still has, or has gone back to, the release from before.
 
 func (tr *Track) forbidsSharing() bool {
 	if !tr.Spec.GetStartFirstStated() || tr.Unshared == nil {
 		return !tr.Spec.GetStartFirstStated()
 	}
-	for i, release := range tr.StableReleases() {
+	for i, release := range append(tr.StableReleases(), tr.PinnedReleases()...) {
 		if r := tr.Running(); r != nil && int(r.StageIndex) == i {
 			release = r.Release
 		}

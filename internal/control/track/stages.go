@@ -51,8 +51,15 @@ func (tr *Track) StageGroup(stage int) string {
 	return fleet.StageGroupPrefix + tr.Spec.Stages[stage].Name
 }
 
-// HostsIn returns the members that follow a stage. A new host follows the last stage until the stages are regrouped.
+// HostsIn returns the members that follow a stage: those that are placed in it, and not pinned.
 func (tr *Track) HostsIn(stage int) *roaring.Bitmap {
+	hosts := tr.HostsPlacedIn(stage)
+	hosts.AndNot(tr.Pinned())
+	return hosts
+}
+
+// HostsPlacedIn returns the members that belong to a stage. A new host belongs to the last one until the stages are regrouped.
+func (tr *Track) HostsPlacedIn(stage int) *roaring.Bitmap {
 	if stage < tr.LastStage() {
 		return roaring.And(tr.Members(), fleet.Hosts(tr.Stages[stage].Hosts))
 	}
@@ -100,14 +107,15 @@ func (tr *Track) checkStaysInStage(host *api.Node) error {
 	return nil
 }
 
-// NeedsRegrouping reports whether some host follows another stage than the one that its labels call for, and may move now.
+// NeedsRegrouping reports whether some host follows another stage than the one that its labels call for, and may move now, or is due to
+// enter or leave a pin.
 func (tr *Track) NeedsRegrouping() bool {
 	for i, stage := range tr.Stages[:tr.LastStage()] {
 		if !fleet.Hosts(stage.Hosts).Equals(tr.placedIn(i, tr.Running())) {
 			return true
 		}
 	}
-	return false
+	return tr.pinsNeedTending()
 }
 
 // regroup puts hosts in the stages that their labels call for, and returns a function that puts them back.
@@ -136,7 +144,7 @@ func (tr Editor) removeEmptyStages(next []*api.RolloutStage) bool {
 	removed := make([]bool, len(tr.Stages))
 	for i, stage := range tr.Spec.Stages {
 		stays := slices.ContainsFunc(next, func(n *api.RolloutStage) bool { return sameStageName(n, stage) })
-		if removed[i] = i > 0 && !stays && tr.HostsIn(i).IsEmpty(); !removed[i] {
+		if removed[i] = i > 0 && !stays && tr.HostsPlacedIn(i).IsEmpty(); !removed[i] {
 			kept = append(kept, stage)
 		}
 	}

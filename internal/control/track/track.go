@@ -5,7 +5,8 @@
 //   - a success follows every wave and the whole last bake, comes before the deadline, and names every host that is
 //     not among the 99.5% proven healthy;
 //   - no wave opens on a build that is not ready, and no rollout starts on one that is barred;
-//   - a release enters a stage only after its success in the one before, its soak and its approval, and never after a newer one.
+//   - a release enters a stage only after its success in the one before, its soak and its approval, and never after a newer one;
+//   - a pinned host keeps its release, unless that is rolled back or one of its secrets is replaced.
 //
 // Commands come in through apply.go. rollouts.go has the life of a rollout, rollback.go its undoing, and goal.go what hosts are told.
 package track

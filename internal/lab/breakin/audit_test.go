@@ -75,6 +75,13 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 		return len(built.GetWaitingTips()) > 0
 	})
 	recorded("AcceptTip", "admin +accepted "+amended[:7], "accept", amended)
+	pinned := f.Of(host)[0].Name
+	f.Do(t, "ship", build, "--service", service)
+	waittest.Poller(100*time.Millisecond, time.Minute)(t, "the new controllers to agree on their version", func() bool {
+		return f.Command("pin", service, pinned, "--reason", "to profile it").Run() == nil
+	})
+	recorded("Pin", "admin +pinned .*"+pinned)
+	recorded("Unpin", "admin +unpinned", "unpin", service)
 	recorded("Freeze", "admin +froze", "freeze", service, "--reason", "holiday")
 	recorded("Thaw", "admin +thawed", "thaw", service)
 	must(f.admin.SetSecret(t.Context(), &api.SetSecretRequest{Service: service, Name: "db", Value: []byte("hunter2")}))(t)

@@ -69,6 +69,9 @@ const (
 	Freeze            Act = "fleetwave freeze"
 	Thaw              Act = "fleetwave thaw"
 	ThawAnyway        Act = "fleetwave thaw --all --ship-again --replace-hotfix"
+	Pin               Act = "fleetwave pin"
+	Unpin             Act = "fleetwave unpin"
+	UnpinAll          Act = "fleetwave unpin --all"
 	Unbar             Act = "fleetwave unbar"
 	Keep              Act = "fleetwave keep --thaw"
 )

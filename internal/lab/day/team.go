@@ -3,6 +3,7 @@ package day
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,6 +45,8 @@ type Sight struct {
 	Commits, Builds []string
 	// Waiting has the commits that are shown as held, for whatever reason.
 	Waiting []string
+	// Hosts names those that may be pinned.
+	Hosts   []string
 	FleetMs int64
 }
 
@@ -218,6 +221,14 @@ func (t *Team) request(step Step, sight Sight) told.Request {
 	case Thaw, ThawAnyway:
 		anyway := step.Act == ThawAnyway
 		return told.Thaw{ServiceOrder: &api.ServiceOrder{Service: service, All: anyway, ShipAgain: anyway, ReplaceHotfix: anyway}}
+	case Pin:
+		host := Choose(sight.Hosts, step.Choice)
+		return about(host, &api.PinRequest{Service: service, Hosts: hostCalled(host), Reason: reason})
+	case Unpin:
+		host := Choose(slices.Sorted(maps.Keys(sight.Pinned)), step.Choice)
+		return about(host, &api.UnpinRequest{Service: service, Hosts: hostCalled(host)})
+	case UnpinAll:
+		return &api.UnpinRequest{Service: service, All: true}
 	case Unbar:
 		barred := Choose(sight.Service.Barred, step.Choice).GetBuild()
 		return about(barred, &api.LiftBarRequest{Service: service, Build: barred, Reason: reason})

@@ -152,6 +152,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 		return
 	}
 	c.noteChange(cmd)
+	c.checkPins(cmd)
 	c.checkSecretRollback(cmd)
 	if r := svc.Running(); r != nil && !slices.ContainsFunc(c.rollouts, func(seen *watched) bool { return seen.id == r.Id }) {
 		c.watching(r.Id)
@@ -465,7 +466,11 @@ func (c *checker) unconverged() string {
 		return "the last stage has not had the newest release"
 	}
 	for _, h := range w.hosts {
-		if h.serving().GetRelease().GetId() != svc.Stable().GetId() {
+		if h.wantedPinned {
+			if why := c.unconvergedPin(h); why != "" {
+				return why
+			}
+		} else if h.serving().GetRelease().GetId() != svc.Stable().GetId() {
 			return fmt.Sprintf("%s is not on its goal", h.Name)
 		}
 	}

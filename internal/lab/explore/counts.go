@@ -31,6 +31,8 @@ const (
 	LateVerdicts      = "verdicts in later stages"
 	SecretRollbacks   = "rollbacks of a secret"
 	SettingsChanges   = "changes of settings or secrets"
+	HostsPinned       = "hosts pinned"
+	PinsOverridden    = "pinned hosts moved by a rollback"
 	BarsLifted        = "bars lifted"
 	Merges            = "merge commits"
 	RevertsByHand     = "reverts by hand"

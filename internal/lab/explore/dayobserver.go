@@ -2,6 +2,7 @@ package explore
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -96,7 +97,15 @@ func (d *dayRun) view() told.View {
 	}
 	for stage := range max(1, len(svc.Spec.Stages)) {
 		h := d.hosts[slices.IndexFunc(d.hosts, func(h *host) bool { return h.stage() == stage })]
-		view.Stages = append(view.Stages, told.GoodFor(svc.Goal, func(a *api.Assignment) bool { return fleet.Hosts(a.Hosts).Contains(h.Number) }))
+		view.Stages = append(view.Stages, told.GoodFor(svc.Goal, func(a *api.Assignment) bool {
+			return !strings.HasPrefix(a.Group, fleet.PinGroupPrefix) && fleet.Hosts(a.Hosts).Contains(h.Number)
+		}))
+	}
+	view.Pinned = map[string]*api.Release{}
+	for _, h := range d.hosts {
+		if r := pinnedTo(svc.Goal, h); r != nil {
+			view.Pinned[h.Name] = r
+		}
 	}
 	return view
 }

@@ -23,6 +23,11 @@ func (d *dayRun) order(step day.Step) {
 	if t := d.Log.Leader(); t != nil {
 		sight.FleetMs = t.FleetMs()
 	}
+	for _, h := range d.hosts {
+		if !h.isCanary() {
+			sight.Hosts = append(sight.Hosts, h.Name)
+		}
+	}
 	for _, b := range d.source.builds {
 		if b.byHand || d.stores[0].holds(b.id) {
 			sight.Builds = append(sight.Builds, b.id)
@@ -134,6 +139,10 @@ func (d *dayRun) command(o told.Order) *api.Command {
 		cmd.Kind = &api.Command_Freeze{Freeze: r.ServiceOrder}
 	case told.Thaw:
 		cmd.Kind = &api.Command_Thaw{Thaw: r.ServiceOrder}
+	case *api.PinRequest:
+		cmd.Kind = &api.Command_Pin{Pin: r}
+	case *api.UnpinRequest:
+		cmd.Kind = &api.Command_Unpin{Unpin: r}
 	case *api.LiftBarRequest:
 		cmd.Kind = &api.Command_LiftBar{LiftBar: r}
 	case *api.KeepRequest:

@@ -252,7 +252,9 @@ func (d *dayRun) evening() {
 	if d.failed() {
 		return
 	}
-	d.play(day.Dusk...)
+	if d.play(day.Dusk...); len(d.service().Pins) > 0 {
+		d.play(day.Step{Act: day.UnpinAll})
+	}
 	for _, id := range d.source.branch {
 		if held := d.heldCommits(); slices.Contains(held, id) {
 			d.play(day.Step{Act: day.Free, Choice: len(held) - 1 - slices.Index(held, id)})

@@ -94,7 +94,9 @@ func (w *run) storm(length time.Duration, atTheEnd func()) {
 	w.note("the storm is over")
 	w.runUntil(maxFaultLength, func() bool { return w.activeFaults == 0 })
 	w.people.repair()
-	w.converge()
+	if w.converge(); w.has[Pins] {
+		w.endPins()
+	}
 }
 
 func (w *run) converge() {

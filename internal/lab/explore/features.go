@@ -32,10 +32,12 @@ const (
 	LostHosts Feature = "lost-hosts"
 	// SlowBuilds has commits come in bursts, and builds take so long that commits get probes. A run has it only if it is asked for.
 	SlowBuilds Feature = "slow-builds"
+	// Pins has operators pin and unpin hosts. A run has it only if it is asked for.
+	Pins Feature = "pins"
 )
 
 // Features lists them all. A seed draws each by itself, so any range of seeds mixes them in every way.
-var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds}
+var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Pins}
 
 // A Mix overrides a seed's draw of some features. The zero Mix overrides none.
 type Mix map[Feature]bool
@@ -69,7 +71,7 @@ func (w *run) drawFeatures(seed uint64, mix Mix) {
 		switch f {
 		case GoingBack:
 			w.has[f] = seed%2 == 1
-		case SlowServers, LostHosts, SlowBuilds:
+		case SlowServers, LostHosts, SlowBuilds, Pins:
 		default:
 			w.has[f] = w.chance(0.5)
 		}

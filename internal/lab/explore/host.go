@@ -19,8 +19,11 @@ type host struct {
 	pastDisks []disk
 	// starved is set while no download gets through to it.
 	starved bool
-	// orderedOut is set once an operator has tried to exclude it.
+	// orderedOut is set once an operator has tried to exclude it, or has pinned it.
 	orderedOut bool
+	// wantedPinned says that the last order about it was to pin it. pinnedTo is the release on which the goal does, or nil.
+	wantedPinned bool
+	pinnedTo     *api.Release
 	// misreportedAt is when a thief last reported on it to the leader.
 	misreportedAt time.Duration
 	failures      []failure

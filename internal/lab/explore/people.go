@@ -196,6 +196,10 @@ func (p *people) keepActing() {
 		add(2, p.changeSecret)
 		add(3, p.rollBackSecret)
 	}
+	if p.has[Pins] {
+		add(5, p.pin)
+		add(2, p.unpin)
+	}
 	if p.has[StopFirst] {
 		add(6, p.changeReplace)
 	}

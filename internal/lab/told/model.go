@@ -48,6 +48,8 @@ type View struct {
 	Secrets  []*api.Secret
 	// Stages has what the signed goal gives the hosts of each stage. A service without stages has one.
 	Stages []*api.GoodReleases
+	// Pinned has, by name, the hosts that the goal pins, with their releases.
+	Pinned map[string]*api.Release
 }
 
 // GoodFor returns the stable release of a host's stage, and its fallback. listsHost reports whether an assignment names that host.
@@ -100,6 +102,7 @@ type Model struct {
 
 	receipts  []receipt
 	files     files
+	pins      pins
 	secrets   map[string]*secret // by name
 	barred    map[string]string  // by build: the rollout for which it was barred
 	approved  map[string]bool    // by build
@@ -119,7 +122,7 @@ func New(repository Repository) *Model {
 	return &Model{
 		repository: repository, fates: map[string]fate{}, files: files{removed: map[setting]string{}, succeeded: map[setting]bool{}},
 		secrets: map[string]*secret{}, barred: map[string]string{}, approved: map[string]bool{},
-		held: map[string]Moment{}, freed: map[string]bool{}, succeeded: map[string]bool{},
+		held: map[string]Moment{}, freed: map[string]bool{}, succeeded: map[string]bool{}, pins: pins{ordered: map[string]bool{}},
 	}
 }
 
@@ -206,6 +209,7 @@ func (m *Model) follow(e event) {
 	if m.awaitsKeep {
 		return // Hosts are given none of this.
 	}
+	m.followPins(e)
 	m.checkSecretsOfGoal(e)
 	m.checkBuildsOfGoal(e)
 	m.stages, m.candidate = nil, proto.CloneOf(e.Running().GetRelease())
@@ -236,8 +240,8 @@ func outlineOf(v View) string {
 		ids = append(ids, secret.Id)
 	}
 	s := v.Service
-	return fmt.Sprintf("file %d, frozen %q, paused %q, %d bars, %d holds, rollouts %v, releases and secrets %v",
-		s.GetFileVersion(), s.GetFrozenBecause(), v.Running().GetPausedBy(), len(s.GetBarred()), len(s.GetHeld()), fates, ids)
+	return fmt.Sprintf("file %d, frozen %q, paused %q, %d bars, %d holds, %d pinned, rollouts %v, releases and secrets %v",
+		s.GetFileVersion(), s.GetFrozenBecause(), v.Running().GetPausedBy(), len(s.GetBarred()), len(s.GetHeld()), len(v.Pinned), fates, ids)
 }
 
 func short(id string) string { return id[:min(len(id), 12)] }

@@ -1,6 +1,7 @@
 package told
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -27,7 +28,8 @@ func (m *Model) AtRest(v View, reports Reports, hosts []Host) {
 	}
 	healthy := 0
 	for _, h := range hosts {
-		if stable := v.Stages[h.Stage].Stable; h.Serves.GetId() != stable.GetId() {
+		m.checkPinAtRest(v, h)
+		if stable := cmp.Or(v.Pinned[h.Name], v.Stages[h.Stage].Stable); h.Serves.GetId() != stable.GetId() {
 			m.violate("host-off-its-goal", "%s serves the release of rollout %q, and not that of %q", h.Name, h.Serves.GetRollout(), stable.GetRollout())
 		}
 		if h.Serves != nil {
@@ -49,10 +51,10 @@ func (m *Model) AtRest(v View, reports Reports, hosts []Host) {
 	}
 }
 
-// checkWhere requires that a commit is called live exactly if every host serves a tree that has it. It may be called unknown only
-// if nobody can know.
+// checkWhere requires that a commit is called live exactly if every host that is not pinned serves a tree that has it. It may be
+// called unknown only if nobody can know.
 func (m *Model) checkWhere(where *api.GetCommitResponse, hosts []Host) {
-	commit, serving := where.Commit.Id, 0
+	commit, serving, everywhere := where.Commit.Id, 0, true
 	for _, h := range hosts {
 		changes, known := m.repository.Changes(h.Serves.GetBuild())
 		if !known && h.Serves != nil {
@@ -60,10 +62,12 @@ func (m *Model) checkWhere(where *api.GetCommitResponse, hosts []Host) {
 		}
 		if slices.Contains(changes, commit) {
 			serving++
+		} else if m.pins.held[h.Name] == nil {
+			everywhere = false
 		}
 	}
 	said := int(where.LiveHosts - where.LiveCanaryHosts)
-	switch everywhere, stands := serving == len(hosts), m.repository.Stands(commit); {
+	switch stands := m.repository.Stands(commit); {
 	case where.Stage == "unknown" && m.servesLostCommit(hosts):
 		if stands && (serving < said || serving > said+int(where.UnknownHosts)) {
 			m.violate("where-miscounts", "it counts %d hosts with %s and perhaps %d more, and there are %d", said, commit, where.UnknownHosts, serving)
@@ -74,6 +78,7 @@ func (m *Model) checkWhere(where *api.GetCommitResponse, hosts []Host) {
 		m.violate("falsely-live", "`where` calls %s live, and %d of %d hosts serve it", commit, serving, len(hosts))
 	case where.Stage != "live" && everywhere && stands:
 		m.violate("falsely-not-live", "every host serves %s, and `where` says %s: %s", commit, where.Stage, where.Explanation)
+	case said <= serving && serving <= said+int(where.UnknownHosts) && m.servesLostCommit(m.pinnedAmong(hosts)):
 	case said != serving && stands:
 		m.violate("where-miscounts", "it counts %d hosts with %s, and there are %d", said, commit, serving)
 	}

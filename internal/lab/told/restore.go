@@ -12,6 +12,7 @@ import (
 func (m *Model) Restored(to Moment, after View) {
 	m.awaitsKeep, m.restored, m.outline = true, true, outlineOf(after)
 	clear(m.fates)
+	clear(m.pins.ordered)
 	for _, r := range after.Rollouts {
 		m.fates[r.Id] = fateOf(r)
 	}

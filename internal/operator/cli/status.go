@@ -164,6 +164,7 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 	} else if r != nil {
 		t.addf("Rollout", "%s. %s", r.Id, waveLine(r))
 	}
+	addPins(t, s.Pins)
 	if s.Excluded != nil {
 		t.add("Excluded", diagnosis.Names(s.Excluded))
 	}

@@ -89,6 +89,10 @@ const orders = {
     explain: () => ['Rollouts may start again, and commits that have been waiting will ship.',
       'If a commit was rolled back, merge its fix or its revert first. Otherwise the thaw is refused.'],
   },
+  unpin: {
+    label: 'Unpin', method: 'Unpin', request: ({service, pin}) => ({service, pin}), outcome: ({hosts}) => hosts,
+    explain: ({hosts}) => [`This lets ${hosts} go to the stable release, as soon as no rollout is running, and follow rollouts again.`],
+  },
   exclude: {
     label: 'Exclude', method: 'ChangeNode', role: 'ROLE_ADMIN', request: changeNode('ACTION_EXCLUDE'), outcome: ({host}) => host,
     explain: ({host, areMost}) => [

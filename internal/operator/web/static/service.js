@@ -29,7 +29,7 @@ export function servicePage({status, problems, rollout, detail, shipped, now}) {
   return [top, notes, progressCard(status), stagesCard(status, detail, now), commits, h('div.columns',
     h('div', troubledCard(status, detail), mapCard(status), plotCard(shipped, detail.commits, status.stages[0]), missing,
       barsCard(service, detail.barred)),
-    h('div', story, canariesCard(status.canaries, now), history, bytesCard(status)))];
+    h('div', story, pinsCard(service, status.pins), canariesCard(status.canaries, now), history, bytesCard(status)))];
 }
 
 function missingDetail({unread, overdue, error}) {
@@ -185,6 +185,15 @@ const canariesCard = (canaries, now) => canaries && card('Canaries',
     run.group, [run.commit ? commitLink(run.commit) : 'The stable build', h('span.why.quiet', partInTrial(run))],
     duration(elapsed(run.started, now)),
     badge(run.opened ? canaryResults[run.result] : ['idle', 'Fetching'])])) : h('p.quiet', 'No build is being tried.'));
+
+const pinsCard = (service, pins) => pins.length > 0 && h('div', {id: 'pins'}, card('Pinned hosts', 'Rollouts neither reach nor count them',
+  table(['Hosts', 'Kept on', 'Why', ''], pins.map(pin => [
+    pin.names.join(', ') + (pin.hosts > pin.names.length ? ` and ${number(pin.hosts - pin.names.length)} more` : ''),
+    pin.build ? [h('code', short(pin.build)), h('span.why.quiet', `${number(pin.healthy)} of ${number(pin.hosts)} healthy`)]
+      : badge(['idle', 'Waits for a rollout or a canary run']),
+    h('span.clipped', `${pin.by} at ${clock(pin.since)}: ${pin.reason}`),
+    pin.leaving > 0 && pin.leaving === pin.hosts ? badge(['idle', 'Unpinned, and waiting to switch'])
+      : orderButton('unpin', {service, pin: pin.id, hosts: pin.hosts === 1 ? pin.names[0] : count(pin.hosts, 'host')})]))));
 
 const barsCard = (service, barred) => barred.length > 0 && h('div', {id: 'bars'}, card('Barred builds', null,
   table(['Build', 'Why', ''], barred.toReversed().map(({build, reason, bar}) => [

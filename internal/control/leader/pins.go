@@ -1,0 +1,37 @@
+package leader
+
+import (
+	"fmt"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+func (s statusReader) pins(svc *state.Service) (all []*api.PinStatus) {
+	for _, pin := range svc.Pins {
+		hosts := svc.HostsOfPin(pin)
+		status := svc.DescribePin(pin, hosts)
+		if pin.Release != nil {
+			status.Healthy = uint32(hosts.AndCardinality(s.Reports.Hosts(svc.Name(), api.Fact_KIND_HEALTHY, pin.Release.Id)))
+		}
+		all = append(all, status)
+	}
+	return all
+}
+
+// explainPins names the hosts that pins keep from a commit, or is empty.
+func (s statusReader) explainPins(svc *state.Service, c *api.Commit) string {
+	without := roaring.New()
+	for _, pin := range svc.Pins {
+		if contents := svc.ContentsOf(pin.Release); pin.Release != nil && !contents.Has(c) && !contents.CannotTell(c) {
+			without.Or(svc.HostsOfPin(pin))
+		}
+	}
+	if without.IsEmpty() {
+		return ""
+	}
+	return fmt.Sprintf("Pinned hosts do not get it until `fleetwave unpin %s`: %s.", svc.Name(), fleet.FirstNames(s.State.HostNames(without)))
+}
