@@ -14,6 +14,9 @@ const (
 	maxQueue    = 500 * time.Millisecond
 	// minWindowBytes is the smallest request window. A window always admits at least one piece, however large.
 	minWindowBytes = 64 << 10
+	// A tier's window always admits a piece from each neighbour in a rack. A neighbour shares its link among all who ask, so a host
+	// that asked fewer at once would get less, measure a lower rate, and so keep its window small. See journal/full-links.md.
+	minTierPieces = 2 * rackRings
 
 	// An importer's backlog is limited to this much time or this many pieces, whichever is more. Importing further
 	// ahead would take bandwidth from the exporter's own hosts. Less would leave the hosts here too few pieces to
@@ -86,7 +89,7 @@ func (n *Node) room(now Time, d *download, s *source, size int) int {
 	for _, o := range n.downloads {
 		queue, largest = max(queue, o.queue), max(largest, o.pieceBytes)
 	}
-	all := max(n.est.bytesIn(queue*4/3+2*p.roundTrip)+largest, max(d.leastPieces(p), 2+int(p.tier))*max(largest, minWindowBytes))
+	all := max(n.est.bytesIn(queue*4/3+2*p.roundTrip)+largest, max(d.leastPieces(p), minTierPieces)*max(largest, minWindowBytes))
 	room = min(room, (all-n.est.requestedBytes[p.tier])/size)
 	if room*size < minWindowBytes/4 && room < MaxRequests/4 {
 		return 0 // Wait until small pieces can be requested in a batch.

@@ -316,3 +316,28 @@ func TestABuildCrossesFromStoreToStoreFasterThanOtherLinksMay(t *testing.T) {
 	// At the 2.8 Gbit/s of seven lanes, 4.2 GB would take 12 s.
 	f.await(b, 9/floor.Seconds(), f.Stores)
 }
+
+// On these links a piece takes a fifth of a second, so the queueing delay that windows aim for has room for only two or three.
+func TestNoHostOrRackFallsBehindOnSlowLinks(t *testing.T) {
+	for name, racks := range map[string]string{"wide racks": "racks: 1, hosts_per_rack: 16", "lone hosts": "racks: 16, hosts_per_rack: 1"} {
+		t.Run(name, func(t *testing.T) {
+			f := newTrialOf(t, fmt.Sprintf(`
+name: slow
+fleet:
+  regions: [{name: east, %s}, {name: west, %[1]s}]
+  host_mbit: 5
+  rack_uplink_mbit: 40
+  wan: {mbit: 10, rtt_ms: 80}
+  controllers: [east]
+  stores: [east, west]
+  store_mbit: 25
+services: [{name: search, size_mb: 1}]
+steps: [{wait: {s: 1}}]
+`, racks))
+			const slowerBy = 100 / 5
+			b := newBuild("a")
+			f.ship("search", b, f.all())
+			f.await(b, 1.25*slowerBy, f.all())
+		})
+	}
+}
