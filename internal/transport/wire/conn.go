@@ -40,7 +40,10 @@ type Conn struct {
 	header  [headerBytes]byte
 }
 
-func newConn(conn *tls.Conn) *Conn { return &Conn{Conn: conn, socket: socketOf(conn)} }
+func newConn(conn *tls.Conn) *Conn {
+	retransmitSooner(socketOf(conn).Conn, conn.ConnectionState().NegotiatedProtocol)
+	return &Conn{Conn: conn, socket: socketOf(conn)}
+}
 
 // Peer returns the node at the other end, as its certificate describes it.
 func (c *Conn) Peer() *api.Node { return c.socket.peer }
