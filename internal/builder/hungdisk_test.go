@@ -12,7 +12,7 @@ import (
 func TestABuilderWhoseDiskHangsLetsItsCommitGoAndTakesNoOther(t *testing.T) {
 	w := newWorld(t)
 	b := w.builder(Config{})
-	b.disk.began, b.disk.running = time.Now().Add(-2*diskPatience), true
+	b.disk.Patience, b.disk.Write = -time.Second, func() { <-t.Context().Done() } // The first write is overdue at once.
 	commit := w.script("sleep 20; echo done > out")
 	if got := w.outcome(b, commit); !strings.HasPrefix(got, "let go") {
 		t.Errorf("its job gave %q", got)

@@ -7,7 +7,7 @@ import (
 )
 
 func (s *store) measure(p *metrics.Scrape) {
-	if s.diskHangs() {
+	if s.disk.Hangs() {
 		p.Unhealthy("cannot keep builds: its disk does not answer")
 		return // The other figures may wait for it.
 	}

@@ -18,8 +18,6 @@ import (
 // diskPatience is how long a small write may take before the disk counts as hung.
 const diskPatience = 10 * time.Second
 
-func (s *store) diskHangs() bool { return s.disk.Hangs(s.folder, s.diskPatience) }
-
 // keepReporting sends the inventory whenever it changes, until the session ends. Making an inventory may wait for the disk, and so
 // that is done apart from the sending, which must be able to say that the disk hangs.
 func (s *store) keepReporting(ctx, following context.Context, session *uplink.Session) {
@@ -34,11 +32,11 @@ func (s *store) keepReporting(ctx, following context.Context, session *uplink.Se
 			return
 		case latest = <-made:
 		case <-tick.C:
-			if hung == s.diskHangs() {
+			if hung == s.disk.Hangs() {
 				continue
 			}
 			if hung = !hung; hung {
-				s.log.Error("the disk does not answer", "folder", s.folder, "for", s.diskPatience)
+				s.log.Error("the disk does not answer", "folder", s.disk.Dir, "for", s.disk.Patience)
 			}
 		}
 		next := latest

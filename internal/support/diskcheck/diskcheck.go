@@ -9,10 +9,13 @@ import (
 )
 
 // every is the least gap between two writes.
-const every = 2 * time.Second
+const every = 5 * time.Second
 
-// A Check times small writes to one disk. Its zero value is ready for use.
+// A Check times small writes to one folder.
 type Check struct {
+	Dir string
+	// Patience is how long a write may take before the disk counts as hung.
+	Patience time.Duration
 	// Write, if set, takes the place of the write to the folder. It is for tests.
 	Write func()
 
@@ -21,23 +24,23 @@ type Check struct {
 	running bool
 }
 
-// Hangs reports whether a write to the folder has been under way for longer than patience. It never waits for the disk. It begins
+// Hangs reports whether a write is overdue. It never waits for the disk. It begins
 // the next write when one is due, so it must be called regularly. Errors are left to those who use the disk.
-func (c *Check) Hangs(dir string, patience time.Duration) bool {
+func (c *Check) Hangs() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.running && time.Since(c.began) >= every {
 		c.began, c.running = time.Now(), true
-		go c.write(dir)
+		go c.write()
 	}
-	return c.running && time.Since(c.began) > patience
+	return c.running && time.Since(c.began) > c.Patience
 }
 
-func (c *Check) write(dir string) {
+func (c *Check) write() {
 	if c.Write != nil {
 		c.Write()
-	} else if folder, err := os.Open(dir); err == nil {
-		_ = os.Chtimes(dir, time.Time{}, time.Now())
+	} else if folder, err := os.Open(c.Dir); err == nil {
+		_ = os.Chtimes(c.Dir, time.Time{}, time.Now())
 		_ = folder.Sync()
 		folder.Close()
 	}

@@ -10,10 +10,10 @@ func TestADiskHangsOnlyWhileAWriteIsOverdue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const patience = 10 * time.Second
 		answer := make(chan struct{})
-		c := Check{Write: func() { <-answer }}
+		c := Check{Patience: patience, Write: func() { <-answer }}
 		expect := func(after time.Duration, want bool) {
 			t.Helper()
-			if time.Sleep(after); c.Hangs("", patience) != want {
+			if time.Sleep(after); c.Hangs() != want {
 				t.Errorf("it does not say %v", want)
 			}
 		}
