@@ -1,7 +1,7 @@
 # Two questions for many machines
 
 These were written down before any machine was borrowed. [separate-machines](separate-machines.md) says how the lab runs on them.
-The runs were made with work that was later [set aside](work-set-aside.md), and the commits named below are from that work.
+The runs were made with work that was later [set aside](work-set-aside.md), and the commits named below are from that work. [full-links](full-links.md) follows up the late racks and the election.
 
 ## The questions
 
