@@ -280,8 +280,10 @@ type Containment struct {
 	Lacks []string `protobuf:"bytes,1,rep,name=lacks,proto3" json:"lacks,omitempty"`
 	// Why the host cannot enforce a limit, by its key under run.limits.
 	UnenforceableLimits map[string]string `protobuf:"bytes,2,rep,name=unenforceable_limits,json=unenforceableLimits,proto3" json:"unenforceable_limits,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Whether builds are held in memory, and why not, as a clause.
+	BuildMemory   string `protobuf:"bytes,9600,opt,name=build_memory,json=buildMemory,proto3" json:"build_memory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Containment) Reset() {
@@ -326,6 +328,13 @@ func (x *Containment) GetUnenforceableLimits() map[string]string {
 		return x.UnenforceableLimits
 	}
 	return nil
+}
+
+func (x *Containment) GetBuildMemory() string {
+	if x != nil {
+		return x.BuildMemory
+	}
+	return ""
 }
 
 type ProgramLogRequest struct {
@@ -2141,10 +2150,11 @@ const file_host_proto_rawDesc = "" +
 	"host.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"'\n" +
 	"\vGoalRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\"\x14\n" +
-	"\x12ContainmentRequest\"\xd2\x01\n" +
+	"\x12ContainmentRequest\"\xf6\x01\n" +
 	"\vContainment\x12\x14\n" +
 	"\x05lacks\x18\x01 \x03(\tR\x05lacks\x12e\n" +
-	"\x14unenforceable_limits\x18\x02 \x03(\v22.fleetwave.v1.Containment.UnenforceableLimitsEntryR\x13unenforceableLimits\x1aF\n" +
+	"\x14unenforceable_limits\x18\x02 \x03(\v22.fleetwave.v1.Containment.UnenforceableLimitsEntryR\x13unenforceableLimits\x12\"\n" +
+	"\fbuild_memory\x18\x80K \x01(\tR\vbuildMemory\x1aF\n" +
 	"\x18UnenforceableLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"{\n" +

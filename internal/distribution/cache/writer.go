@@ -36,6 +36,10 @@ type layout interface {
 	layOut(lost func(first, end int)) (changed bool, err error)
 	// addAllPaths adds to dirty every path that must be synced for the build to survive a power cut.
 	addAllPaths(dirty *dirtySet)
+	// seal closes whatever is still open for writing.
+	seal()
+	// takesManyWrites reports whether writes to a file gain from being made at once.
+	takesManyWrites(file int) bool
 }
 
 // A writer changes one form of a build and syncs it, and keeps the chunkSet true of it. Only the writer makes it whole.
@@ -85,7 +89,8 @@ func (w *writer) markAllDirty() {
 // write calls put to store a verified chunk in the given file. If the files are not laid out as they should be, it repairs
 // that and tries once more.
 func (w *writer) write(i, file int, sum artifact.Checksum, put func() error) error {
-	err := w.writeOnce(i, file, sum, put)
+	inTurn := func() (artifact.Checksum, error) { return sum, w.inTurn(file, put) }
+	err := w.writeOnce(i, inTurn)
 	switch {
 	case errors.Is(err, errNotLaidOut), errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission),
 		errors.Is(err, unix.ELOOP), errors.Is(err, unix.EISDIR), errors.Is(err, unix.ENOTDIR):
@@ -96,13 +101,23 @@ func (w *writer) write(i, file int, sum artifact.Checksum, put func() error) err
 	if err != nil {
 		return err
 	}
-	return w.writeOnce(i, file, sum, put)
+	return w.writeOnce(i, inTurn)
 }
 
-// writeOnce calls put, unless the chunk is held already, and then counts the chunk as held.
-func (w *writer) writeOnce(i, file int, sum artifact.Checksum, put func() error) error {
+// inTurn calls put when no other write to the file is in progress, unless the file can take many at once.
+func (w *writer) inTurn(file int, put func() error) error {
+	if w.layout.takesManyWrites(file) {
+		return put()
+	}
+	return w.queues[file%len(w.queues)].do(put)
+}
+
+// writeOnce calls put as the chunk's only writer, unless the chunk is held already, and then counts the chunk as held.
+func (w *writer) writeOnce(i int, put func() (artifact.Checksum, error)) error {
 	w.arranging.RLock()
 	defer w.arranging.RUnlock()
+	w.chunks.writing[i].Lock()
+	defer w.chunks.writing[i].Unlock()
 	switch {
 	case w.chunks.isClosed():
 		return ErrCollected
@@ -111,7 +126,8 @@ func (w *writer) writeOnce(i, file int, sum artifact.Checksum, put func() error)
 	case !w.laidOut.Load():
 		return errNotLaidOut
 	}
-	if err := w.queues[file%len(w.queues)].do(put); err != nil {
+	sum, err := put()
+	if err != nil {
 		return err
 	}
 	w.chunks.add(i, sum)
@@ -191,6 +207,7 @@ func (w *writer) declareWhole() (flushAgain bool) {
 	if !w.awaitsOnlySync() {
 		return false
 	}
+	w.layout.seal()
 	synced := w.dirty.isEmpty()
 	w.chunks.setSynced(synced)
 	return !synced

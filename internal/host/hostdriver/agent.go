@@ -37,8 +37,8 @@ type Environment interface {
 	Save(service string, memory *api.HostMemory, done func(error))
 	// Note leaves a memory for the next agent while a Save hangs. It need not survive a reboot.
 	Note(service string, memory *api.HostMemory)
-	// Verify reads a build back from the disk and checks its hashes. It reports when the reading ended.
-	Verify(build string, done func(ended time.Duration, err error))
+	// Verify checks a build's hashes, and reports when that ended. It reads every byte of one that is doubted.
+	Verify(build string, doubted bool, done func(ended time.Duration, err error))
 	// ConnectSupervisor calls changed with the supervisor's state: on connecting, after every order, and at every change.
 	ConnectSupervisor(service string, changed func(*api.SupervisorState)) Supervisor
 }

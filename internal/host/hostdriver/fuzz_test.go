@@ -24,16 +24,16 @@ type inert struct {
 func (inert) Now() time.Duration           { return time.Second }
 func (inert) Note(string, *api.HostMemory) {}
 
-func (inert) Save(string, *api.HostMemory, func(error)) {}
-func (inert) Verify(string, func(time.Duration, error)) {}
-func (inert) Want(string, []*api.Stage)                 {}
-func (inert) Drop(string)                               {}
-func (inert) Keep([]string)                             {}
-func (inert) SetLimits(*api.Limits)                     {}
-func (inert) SetHosts(string, *api.Selector)            {}
-func (inert) SetNeighbourhood(*api.Neighbourhood)       {}
-func (inert) Holding(string) reconcile.Holding          { return reconcile.Holding{Whole: true} }
-func (inert) Send(*api.SupervisorOrder)                 {}
+func (inert) Save(string, *api.HostMemory, func(error))       {}
+func (inert) Verify(string, bool, func(time.Duration, error)) {}
+func (inert) Want(string, []*api.Stage)                       {}
+func (inert) Drop(string)                                     {}
+func (inert) Keep([]string)                                   {}
+func (inert) SetLimits(*api.Limits)                           {}
+func (inert) SetHosts(string, *api.Selector)                  {}
+func (inert) SetNeighbourhood(*api.Neighbourhood)             {}
+func (inert) Holding(string) reconcile.Holding                { return reconcile.Holding{Whole: true} }
+func (inert) Send(*api.SupervisorOrder)                       {}
 
 func (inert) ConnectSupervisor(string, func(*api.SupervisorState)) Supervisor { return inert{} }
 

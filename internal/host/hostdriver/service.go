@@ -168,7 +168,7 @@ func (a *Agent) carryOut(s *service, action reconcile.Action) {
 	case action.Note != nil:
 		a.Env.Note(s.name, action.Note)
 	case action.Verify != "":
-		a.verify(s, action.Verify)
+		a.verify(s, action.Verify, action.Doubted)
 	case action.FindFolders != nil:
 		a.FindFolders(s.name, *action.FindFolders, func(keepsHome bool, err error) {
 			s.touch().FoundFolders(a.Env.Now(), *action.FindFolders, keepsHome, err)
@@ -189,9 +189,9 @@ func (a *Agent) carryOut(s *service, action reconcile.Action) {
 	s.log.Log(context.Background(), level, action.Why)
 }
 
-func (a *Agent) verify(s *service, build string) {
+func (a *Agent) verify(s *service, build string, doubted bool) {
 	s.verifying = append(s.verifying, build)
-	a.Env.Verify(build, func(ended time.Duration, err error) {
+	a.Env.Verify(build, doubted, func(ended time.Duration, err error) {
 		s.verifying = slices.DeleteFunc(s.verifying, func(other string) bool { return other == build })
 		if err != nil {
 			s.log.Warn("a build failed verification", "error", err)

@@ -23,6 +23,7 @@ type verification struct {
 	build   string
 	running bool
 	began   time.Duration
+	doubted time.Duration // when the last one began that had to read every byte
 	expires time.Duration // when a verification that passed stops being valid
 	err     error
 	retryAt time.Duration
@@ -42,7 +43,7 @@ func (v *verifier) forgetVerification(c *verification) {
 	v.verifications = slices.DeleteFunc(v.verifications, func(d *verification) bool { return d == c })
 }
 
-func (v *verifier) verify(build, why string) {
+func (v *verifier) verify(build string, doubted bool, why string) {
 	c := v.verificationOf(build)
 	switch {
 	case c == nil:
@@ -55,7 +56,10 @@ func (v *verifier) verify(build, why string) {
 		return
 	}
 	c.running, c.began = true, v.now
-	v.act(Action{Verify: build, Why: "verify build " + fleet.Short(build) + ": " + why})
+	if doubted {
+		c.doubted = v.now
+	}
+	v.act(Action{Verify: build, Doubted: doubted, Why: "verify build " + fleet.Short(build) + ": " + why})
 }
 
 // Verified takes the result of a Verify.
@@ -83,8 +87,8 @@ func (v *verifier) damagedAt(build string, failure time.Duration) (damaged, know
 		return false, false
 	case !held.Whole:
 		return true, true
-	case c == nil || c.running || c.began < failure:
-		v.verify(build, "it has failed, perhaps through damage")
+	case c == nil || c.running || c.doubted < failure:
+		v.verify(build, true, "it has failed, perhaps through damage")
 		return false, false
 	}
 	return c.err != nil, true

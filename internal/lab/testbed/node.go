@@ -165,7 +165,7 @@ func (n *Node) memoryDir() string { return filepath.Join(n.bed.Sandbox.MemoryDir
 
 // ClearMemory drops the files that a host or a controller has in memory, as a reboot does. Pass it to Kill in the after function.
 func (n *Node) ClearMemory() error {
-	if n.Role != scenario.Controller && (n.Role != scenario.Host || n.bed.Scenario.Fleet.HostMemoryMB == 0) {
+	if n.Role != scenario.Controller && n.Role != scenario.Host {
 		return nil
 	}
 	return errors.Join(machine.RemoveAll(n.memoryDir()), os.MkdirAll(n.memoryDir(), 0o755))
@@ -201,8 +201,9 @@ func (n *Node) command() (args, env []string) {
 		for key, value := range b.Scenario.Fleet.Labels(n.Node) {
 			args = append(args, "--label", key+"="+value)
 		}
+		args = append(args, "--build-memory-dir", n.memoryDir())
 		if memory := b.Scenario.Fleet.HostMemoryBytes(); memory > 0 {
-			args = append(args, "--build-memory", fmt.Sprint(memory), "--build-memory-dir", n.memoryDir())
+			args = append(args, "--build-memory", fmt.Sprint(memory))
 		}
 		share := max(minHostCores, hostsPerCore*runtime.NumCPU()/len(b.Nodes(scenario.Host)))
 		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(share, maxHostCores, runtime.NumCPU())))

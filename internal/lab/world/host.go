@@ -140,7 +140,7 @@ func (a *agent) Save(service string, memory *api.HostMemory, done func(error)) {
 // Note has nothing to do, since no simulated save outlasts its agent.
 func (a *agent) Note(string, *api.HostMemory) {}
 
-func (a *agent) Verify(build string, done func(ended time.Duration, err error)) {
+func (a *agent) Verify(build string, _ bool, done func(ended time.Duration, err error)) {
 	a.later(a.disk.VerifyTime(build), func() { done(a.boot(), a.disk.Verify(build)) })
 }
 
