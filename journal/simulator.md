@@ -119,6 +119,9 @@ them in turn, and no job gets more threads than the product gives it.
 The column for 80 commits is from one run without shifts, scaled up. Real programs send less than these relinks, and take up to twice as long to
 encode.
 
+Since [hashing went side by side](many-hashes.md) and [builds were pinned](pinned-builds.md), hashing costs 0.85: 0.6 for 16 lanes on the Xeon and 0.25 for reading. Patching costs 0.4 less than in the table, by the same difference,
+and a host pays 0.2 to put a chunk in pages that are used again. A pinned build is not verified again, and any other costs 0.7. These are sums of measured parts, and were not fitted to a run.
+
 **The old encoder was worse than anybody had measured.** Beyond 15 commits it lost its alignment: 43% was sent at 23 commits, 69% at 31 and 94% at 47. With
 that encoder, one base for the whole service gave a p50 of 335 s, far behind the design that it replaced. So that design needs the new encoder.
 

@@ -46,7 +46,7 @@ steps:
 		return r.Steps[0].Commits
 	}
 	plain := with("", "")
-	if *plain.WholeUploads != 0 || *plain.HostWrittenCopies < 1 || *plain.StoreWrittenCopies >= 1 {
+	if *plain.WholeUploads != 0 || *plain.HostWrittenCopies > 0.1 || *plain.StoreWrittenCopies >= 1 {
 		t.Errorf("%v whole uploads, and %v and %v copies written", *plain.WholeUploads, *plain.HostWrittenCopies, *plain.StoreWrittenCopies)
 	}
 	if got := *with("disk_mb_s", "host_memory_mb: 5000\n  disk_mb_s").HostWrittenCopies; got > 0.1 {
@@ -55,8 +55,8 @@ steps:
 	if got := *with("disk_mb_s", "host_memory_mb: 10\n  disk_mb_s").HostWrittenCopies; got < 1 {
 		t.Errorf("a host with too little memory wrote %v copies", got)
 	}
-	// On one core, hashing and encoding 1 GB take 3.5 s at least.
-	if got := *with("disk_mb_s", "cores: {builder: 1}\n  disk_mb_s").BuiltToReady; got < 3.5 || *plain.BuiltToReady > 2 {
+	// On one core, hashing and encoding 1 GB take 2.85 s at least.
+	if got := *with("disk_mb_s", "cores: {builder: 1}\n  disk_mb_s").BuiltToReady; got < 2.85 || *plain.BuiltToReady > 2 {
 		t.Errorf("a build is ready after %v s on one core, and after %v s on 32", got, *plain.BuiltToReady)
 	}
 	if got := *with("bake_s: 3", "bake_s: 15").BuilderCopies; got <= *plain.BuilderCopies {

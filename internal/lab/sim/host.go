@@ -77,6 +77,9 @@ func (h *host) Keep(builds []string) {
 }
 
 func (h *host) VerifyTime(build string) time.Duration {
+	if h.bytes.IsPinned(build) {
+		return 0
+	}
 	size := h.w.builds[build].size
 	took := h.bytes.Compute(swarmsim.Verifying.Of(size))
 	if slices.Contains(h.recent, build) || h.bytes.InMemory(build) {

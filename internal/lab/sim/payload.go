@@ -25,13 +25,13 @@ type encoding struct {
 // encodings were measured on the lab's relinks, so many commits apart, with `fleetwave-lab delta --relink-mb`. The efforts are the
 // larger of those at 200 MB and at 2 GB, with a little more for reading the build and for its checksums: see journal/simulator.md.
 var encodings = []encoding{
-	{0, 0, swarmsim.Effort{Encoding: 2.0, Decoding: 1.5}},
-	{0.0105, 0.0103, swarmsim.Effort{Encoding: 2.0, Decoding: 1.5}}, // 1
-	{0.0733, 0.066, swarmsim.Effort{Encoding: 3.7, Decoding: 1.8}},  // 7
-	{0.1570, 0.135, swarmsim.Effort{Encoding: 3.7, Decoding: 1.9}},  // 15
-	{0.2617, 0.215, swarmsim.Effort{Encoding: 4.1, Decoding: 2.0}},  // 25
-	{0.4188, 0.324, swarmsim.Effort{Encoding: 5.8, Decoding: 2.5}},  // 40
-	{0.8375, 0.550, swarmsim.Effort{Encoding: 8.9, Decoding: 2.7}},  // 80
+	{0, 0, swarmsim.Effort{Encoding: 2.0, Decoding: 1.1}},
+	{0.0105, 0.0103, swarmsim.Effort{Encoding: 2.0, Decoding: 1.1}}, // 1
+	{0.0733, 0.066, swarmsim.Effort{Encoding: 3.7, Decoding: 1.4}},  // 7
+	{0.1570, 0.135, swarmsim.Effort{Encoding: 3.7, Decoding: 1.5}},  // 15
+	{0.2617, 0.215, swarmsim.Effort{Encoding: 4.1, Decoding: 1.6}},  // 25
+	{0.4188, 0.324, swarmsim.Effort{Encoding: 5.8, Decoding: 2.1}},  // 40
+	{0.8375, 0.550, swarmsim.Effort{Encoding: 8.9, Decoding: 2.3}},  // 80
 }
 
 // encodingAt interpolates between the measurements. Beyond the last, the delta goes on growing and the effort does not.

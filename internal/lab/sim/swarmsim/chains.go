@@ -7,17 +7,27 @@ import (
 
 // This file follows package cache in what a machine keeps of a build: its files, or a link, which is only the pieces that came.
 
-// A base with this many links in its chain is assembled on disk.
-const storeLinks, hostLinks = 1, 4
+const (
+	// A base with this many links in its chain is assembled on disk. A host allows fewer if a reboot would replay more than replayBytesPerCore.
+	storeLinks, hostLinks = 1, 16
+	replayBytesPerCore    = 7_500_000_000
+	// Unless the scenario sets the amount, builds of leastLargeBytes or more may have a quarter of 128 GiB, if three of them fit.
+	defaultHostMemory = 32 << 30
+	leastLargeBytes   = 64 << 20
+)
 
 func (m *Machine) isStore() bool { return m.uplink == nil }
 
-func (m *Machine) maxLinks() int {
-	switch {
+func (m *Machine) memoryBytes() int64 {
+	return cmp.Or(m.fleet.spec.HostMemoryBytes(), defaultHostMemory)
+}
+
+func (m *Machine) maxLinks(c *copyOf) int {
+	switch size := c.Bytes(); {
 	case m.isStore():
 		return storeLinks
-	case m.fleet.spec.HostMemoryMB > 0:
-		return hostLinks
+	case m.fleet.spec.HostMemoryMB > 0, size >= leastLargeBytes && 3*size <= defaultHostMemory:
+		return int(min(max(replayBytesPerCore*int64(m.cores.Cores)/max(size, 1)-1, 0), hostLinks))
 	}
 	return 0
 }
@@ -41,7 +51,7 @@ func (c *copyOf) reading() Cost {
 // the memory to assemble it.
 func (m *Machine) chooseForm(c, base *copyOf) {
 	c.begun = true
-	if base == nil || m.maxLinks() == 0 || c.DeltaBytes == nil {
+	if base == nil || m.maxLinks(c) == 0 || c.DeltaBytes == nil {
 		return
 	}
 	m.prepareAsBase(base)
@@ -54,7 +64,7 @@ func (m *Machine) chooseForm(c, base *copyOf) {
 			memory += other.Bytes()
 		}
 	}
-	if base.links() <= m.maxLinks() && 2*deltaBytes <= c.Bytes() && (m.isStore() || memory <= m.fleet.spec.HostMemoryBytes()) {
+	if base.links() <= m.maxLinks(c) && 2*deltaBytes <= c.Bytes() && (m.isStore() || memory <= m.memoryBytes()) {
 		c.restsOn, c.inMemory = base, !m.isStore()
 	}
 }
@@ -79,9 +89,10 @@ func (m *Machine) accept(b *Build, base string, pieces, bytes int) (took, work t
 	}
 	toFile, toDisk := plain, plain
 	if c.restsOn != nil {
-		if toDisk = bytes; !c.inMemory {
-			toFile = bytes
-		}
+		toFile, toDisk = bytes, bytes
+	}
+	if c.inMemory {
+		cost += Mapping
 	}
 	writing := Writing.Of(int64(toFile))
 	work = cost.Of(int64(plain)) + writing
@@ -99,7 +110,7 @@ func (m *Machine) ExpectBases(ids []string) {
 
 // prepareAsBase assembles a build on disk if its chain is long, a piece at a time, so that other work gets its turn.
 func (m *Machine) prepareAsBase(c *copyOf) {
-	if c.preparing || c.links() < m.maxLinks() && !m.isStore() {
+	if c.preparing || c.links() < m.maxLinks(c) && !m.isStore() {
 		return
 	}
 	c.preparing = true
@@ -118,3 +129,14 @@ func (m *Machine) prepareAsBase(c *copyOf) {
 
 // InMemory reports whether a host has assembled a build in memory.
 func (m *Machine) InMemory(id string) bool { return m.copies[id] != nil && m.copies[id].inMemory }
+
+// IsPinned reports whether a host can start a build without reading it. One on the disk must fit beside those in memory.
+func (m *Machine) IsPinned(id string) bool {
+	c, room := m.copies[id], m.memoryBytes()
+	for _, other := range m.copies {
+		if other.inMemory {
+			room -= other.Bytes()
+		}
+	}
+	return c != nil && c.Bytes() >= leastLargeBytes && (c.inMemory || c.Bytes() <= room)
+}

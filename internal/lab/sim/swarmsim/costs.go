@@ -12,14 +12,16 @@ func (c Cost) Of(bytes int64) time.Duration { return time.Duration(float64(c) * 
 
 // The costs of the product's code. journal/simulator.md says how each was measured.
 const (
-	// Hashing includes reading from the page cache.
-	Hashing Cost = 1.5
-	// Verifying compares the checksums of a build that has been hashed before.
-	Verifying Cost = 0.4
+	// Hashing includes reading from the page cache, and takes 16 chunks at a time.
+	Hashing Cost = 0.85
+	// Verifying hashes a build that is not pinned again, through a mapping.
+	Verifying Cost = 0.7
 	// Indexing makes a build usable as a base for the encoder.
 	Indexing Cost = 0.5
 	// Writing is into the page cache. Linux lets one thread at a time write to a file.
 	Writing Cost = 0.58
+	// Mapping takes the place of Writing for what a host puts in memory. All its cores can do that at once.
+	Mapping Cost = 0.2
 )
 
 // swarmThreads is how many pieces from the swarm a machine works on at once: one in the reader, and the rest in its helpers.
