@@ -37,7 +37,7 @@ type pathUse struct {
 func (a attempt) takePath() {
 	b, w, p, name := a.builder, a.space, a.place, "checkout-"
 	mayShare := b.can.views && b.users.lack() == nil && w.unknownInHome() == ""
-	if a.service.Source.PlainCheckout && b.can.views { // To remove a folder would end the views at its path.
+	if a.plain && b.can.views { // To remove a folder would end the views at its path.
 		name, mayShare = "checkout-plain-", false
 	}
 	w.mu.Lock()

@@ -45,10 +45,11 @@ func (b *builder) tryMounts() (can mounts, whyNot error) {
 // A place is all that one attempt holds on the disk: first its checkout, and then only its output.
 type place struct {
 	checkout
-	scratch string // a folder that no command can reach
-	upper   string // has all that has been written to the checkout, if that is an overlay
-	use     *pathUse
-	closers []func()
+	scratch  string // a folder that no command can reach
+	upper    string // has all that has been written to the checkout, if that is an overlay
+	use      *pathUse
+	crossing crossingWatch
+	closers  []func()
 }
 
 func (p *place) onClose(undo func()) { p.closers = append(p.closers, undo) }
@@ -72,7 +73,7 @@ func (p *place) handOver() (close func()) {
 // checkOut gives the attempt a checkout with its commit's files and no others. It reports whether that may have submodules, or files of
 // Git LFS.
 func (a attempt) checkOut(ctx context.Context) (mayHaveExternal bool, err error) {
-	b, p, src := a.builder, a.place, a.service.Source
+	b, p := a.builder, a.place
 	b.trash.awaitAtMost(ctx, maxTrashPerJob*cap(b.slots))
 	if err := os.MkdirAll(a.space.dir, 0o700); err != nil {
 		return false, err
@@ -87,9 +88,9 @@ func (a attempt) checkOut(ctx context.Context) (mayHaveExternal bool, err error)
 
 	own := filepath.Join(scratch, "files")
 	switch {
-	// With source.plain_checkout a daemon outside the build sees the files, and hard links from $HOME work. It is off because it costs a
-	// whole checkout, and caches that go by path. Turn it on for `docker run -v`. See journal/workspaces.md.
-	case !b.can.views || src.PlainCheckout:
+	// With source.plain_checkout a daemon outside the build sees the files. It is off because it costs a whole checkout,
+	// and caches that go by path. Turn it on for `docker run -v`. See journal/workspaces.md.
+	case !b.can.views || a.plain:
 		dir := p.dir
 		p.onClose(func() { b.trash.discard(dir) })
 		err = errors.Join(os.RemoveAll(dir), p.account.mkdir(dir))

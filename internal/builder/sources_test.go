@@ -175,17 +175,27 @@ func TestASubmoduleOrAFileOfLFSThatIsAddedToAKeptTreeIsNoticed(t *testing.T) {
 	w.expectOutcome(b, w.git("rev-parse", "HEAD"), "blamed: "+fleet.CheckoutIncomplete)
 }
 
-func TestAPlainCheckoutIsSeenFromOutsideAndTakesHardLinks(t *testing.T) {
+func TestAPlainCheckoutIsSeenFromOutside(t *testing.T) {
 	w := newWorld(t)
 	b := w.overlayBuilder()
 	w.service.Source.PlainCheckout = true
-	commit := w.script(`echo sound > ~/made; ln ~/made out; echo "in $PWD"; until test -e finish; do sleep 0.02; done`)
+	commit := w.script(`echo sound > out; echo "in $PWD"; until test -e finish; do sleep 0.02; done`)
 	var building sync.WaitGroup
 	defer building.Wait()
 	building.Go(func() { w.expectOutcome(b, commit, "built: sound") })
 	var dir string
 	w.until("the build", func() bool { n, _ := fmt.Sscanf(w.logs.String(), "in %s\n", &dir); return n == 1 })
 	os.WriteFile(filepath.Join(dir, "finish"), nil, 0o644)
+}
+
+func TestABuildThatNeedsAHardLinkFromItsHomeGetsAPlainCheckout(t *testing.T) {
+	w := newWorld(t)
+	b := w.overlayBuilder()
+	w.expectOutcome(b, w.script("echo Invalid cross-device link; false"), "blamed: the build command failed")
+	w.expectOutcome(b, w.script("basename $PWD > out"), "built: checkout-0")
+	linking := w.script("echo -n x >> ~/tries; ln ~/tries linked; echo $(cat linked). > out")
+	w.expectOutcome(b, linking, "built: xx.")
+	w.expectOutcome(b, linking, "built: xxx.")
 }
 
 func TestABuildCannotWriteToKeptSources(t *testing.T) {
