@@ -62,7 +62,7 @@ def replay(fleet: Fleet, options: argparse.Namespace) -> bool:
     fleet.apply({"build": options.build, "output": options.output, "on_culprit": "revert"}, SUM_OF_FILES)
     first_build_s = int(fleet.await_shipped(start)["build_took_ms"]) / 1000
 
-    chance, merged, bad = random.Random(options.seed), {}, set()
+    chance, merged, bad = random.Random(options.seed), {}, set[str]()
     followed_by_bad = chance.sample(later[:-1], options.bad)
     for real in later:
         time.sleep(chance.expovariate(1 / options.every))
