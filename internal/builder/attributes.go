@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
@@ -19,7 +20,30 @@ import (
 const attributesPrefix = "attributes-"
 
 // attributesOf returns a folder with the .gitattributes of a commit, or "" if it has none. Commits with the same ones share a folder.
+// The last answer stands if no such file differs, which is far quicker to find out than a list of a large tree.
 func (m *mirror) attributesOf(ctx context.Context, commit string) (string, error) {
+	if last := m.lastAttributes.Load(); last != nil && last.deletions == m.deletions.Load() {
+		changes, err := m.changes(ctx, last.commit, commit)
+		if err == nil && !slices.ContainsFunc(changes, func(c fileChange) bool { return path.Base(c.after.path) == ".gitattributes" }) {
+			m.lastAttributes.Store(&knownAttributes{commit, last.dir, last.deletions})
+			return last.dir, nil
+		}
+	}
+	deletions := m.deletions.Load()
+	dir, err := m.writeAttributes(ctx, commit)
+	if err == nil {
+		m.lastAttributes.Store(&knownAttributes{commit, dir, deletions})
+	}
+	return dir, err
+}
+
+// knownAttributes is an answer of attributesOf, from when the mirror had been deleted so often.
+type knownAttributes struct {
+	commit, dir string
+	deletions   int32
+}
+
+func (m *mirror) writeAttributes(ctx context.Context, commit string) (string, error) {
 	listed, err := m.git(ctx, "ls-tree", "-r", "-z", commit)
 	if err != nil {
 		return "", err

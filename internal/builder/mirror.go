@@ -62,8 +62,9 @@ type mirror struct {
 	// submodules has the *mirror of each submodule, by its folder.
 	submodules sync.Map
 	// meetings has the answers of mayMeet, and meetingCount counts those ever stored.
-	meetings     sync.Map
-	meetingCount atomic.Int64
+	meetings       sync.Map
+	meetingCount   atomic.Int64
+	lastAttributes atomic.Pointer[knownAttributes]
 
 	mu       sync.Mutex    // held while fetching, and taken with lock
 	opened   bool          // the repository exists, and has no stale lock files
