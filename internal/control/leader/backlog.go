@@ -3,6 +3,7 @@ package leader
 import (
 	"slices"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/track"
 )
 
@@ -38,8 +39,14 @@ func (b *backlog) release(added []*Proposal, isUrgent func(*Proposal) bool) (rel
 	return released
 }
 
-// mustNotWait reports whether a proposal of this service is an order, is part of a rollback, or keeps an order from its slot.
+// mustNotWait reports whether a proposal of this service is an order, is part of a rollback, or keeps an order or a rollback from its slot.
 func (s *service) mustNotWait(p *Proposal) bool {
 	isOrderOrSettlesAnEnding := p.decidedOn == 0
-	return isOrderOrSettlesAnEnding || track.RollsBack(p.Command) || s.record.TurnsBack(p.Command) || len(s.orders) > 0
+	return isOrderOrSettlesAnEnding || track.RollsBack(p.Command) || s.record.TurnsBack(p.Command) || len(s.orders) > 0 || s.mayHaveToRollBack()
+}
+
+// mayHaveToRollBack reports whether the running rollout has failed on some host, or is out of time.
+func (s *service) mayHaveToRollBack() bool {
+	r := s.record.Running()
+	return r != nil && (s.Now() >= track.GiveUpAt(r) || !s.Reports.Hosts(r.Service, api.Fact_KIND_FAILED, r.Id).IsEmpty())
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/leader"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 )
 
 // A crowd is a leader with many services, and a log that takes its proposals in order.
@@ -86,6 +87,26 @@ func TestARollbackPassesTheCommandsOfAThousandServices(t *testing.T) {
 				t.Fatalf("the command of %s never reached the log", svc.Name())
 			}
 		}
+	}
+}
+
+func TestADeadlineDoesNotWaitForItsServicesOwnCommand(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 1000)
+	start := statetest.Start("shared")
+	start.Service = "s999"
+	c.apply(start)
+	svc, _ := c.log.Service(start.Service)
+	c.Durable(c.log.Stamp(), c.log.Index())
+	c.Inventory("store-a", &api.Inventory{Builds: []string{statetest.BuildID("shared")}})
+	c.step()
+	c.log.Time = track.GiveUpAt(svc.Running())
+	before := c.log.Index()
+	for c.step(); svc.Running() != nil; c.step() {
+		c.commit(min(len(c.proposed), 10))
+	}
+	if ahead := c.log.Index() - before; ahead > 1000/3 {
+		t.Errorf("%d commands reach the log before the rollback", ahead)
 	}
 }
 
