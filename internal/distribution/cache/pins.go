@@ -178,8 +178,13 @@ func (a *assembly) prove(ctx context.Context) []bool {
 	return proven
 }
 
-// hashAgain hashes every pinned chunk, and drops those that are wrong. It takes one core, and keeps no start waiting.
-func (a *assembly) hashAgain(ctx context.Context) {
+// HashPinned is the background check of the pinned pages. It hashes them all, and drops the chunks that are wrong. It takes one core,
+// and keeps no start waiting.
+func (c *Copy) HashPinned(ctx context.Context) {
+	a := c.runsFrom()
+	if a == nil {
+		return
+	}
 	for p := range a.tree.eachPin {
 		if p.Enter() {
 			a.hashPinned(ctx, p, 1, func(int) bool { return !p.IsFilling() && p.IsAtPath() }, 0)

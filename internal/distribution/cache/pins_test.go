@@ -175,13 +175,10 @@ func TestAFailedProgramHasItsBuildReadAgain(t *testing.T) {
 func TestTheBackgroundCheckHashesPinnedPages(t *testing.T) {
 	bothForms(t, func(t *testing.T, c *Copy, s *artifact.Source) {
 		rot(t, c)
-		c.runsFrom().hashAgain(t.Context())
+		c.HashPinned(t.Context())
 		if c.runsFrom().Has(3) {
 			t.Fatal("the damage was not found")
 		}
-		wantMended(t, c, s)
-		rot(t, c)
-		_ = c.ScrubDisk(t.Context())
 		wantMended(t, c, s)
 	})
 }

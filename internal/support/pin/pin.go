@@ -166,8 +166,10 @@ func (f *File) View(offset int64, n int) []byte { return f.bytes[offset:][:n:n] 
 
 // Load is View for pages that may not have been read yet. It maps them in one step, which is cheaper than a fault for each.
 func (f *File) Load(offset int64, n int) []byte {
-	first := offset - offset%int64(os.Getpagesize())
-	_ = unix.Madvise(f.bytes[first:offset+int64(n)], unix.MADV_POPULATE_READ)
+	if !f.inMemory { // There one fault maps a huge page, and none waits for a disk.
+		first := offset - offset%int64(os.Getpagesize())
+		_ = unix.Madvise(f.bytes[first:offset+int64(n)], unix.MADV_POPULATE_READ)
+	}
 	return f.View(offset, n)
 }
 
