@@ -41,7 +41,11 @@ func (br *Branch) HostsBase() (build string, seq uint64) {
 }
 
 // interimBases returns the latest entries that could serve as interim bases, newest first.
+// While commits have probes there are none, since most builds are then near the hosts' base.
 func (br *Branch) interimBases() (bases []*judge.Entry) {
+	if br.described.Probing {
+		return nil
+	}
 	for _, e := range slices.Backward(br.line) {
 		if e.Seq <= br.ShippedSeq || len(bases) == keptInterimBases {
 			break
@@ -69,16 +73,34 @@ func (br *Branch) BasesToFetch() []string {
 }
 
 // chooseBase returns the build to upload another against, out of those that its publisher holds, or "" if the stores have none.
-func (br *Branch) chooseBase(held []string, build string) string {
-	if slices.Contains(held, br.Base()) {
-		held = append([]string{br.Base()}, held...)
-	}
+func (br *Branch) chooseBase(held []string, build string, tree *api.Tree) string {
+	isNotHeld := func(id string) bool { return !slices.Contains(held, id) }
+	held = append(slices.DeleteFunc(br.basesNear(tree), isNotHeld), held...)
 	for _, id := range held {
 		if id != build && br.Build(id).GetReady() != nil {
 			return id
 		}
 	}
 	return ""
+}
+
+// basesNear returns the bases that canaries hold, best first for a tree, which may be nil. That is the service's base, unless the tree is
+// older. While a probe is built, the base moves on by dozens of commits.
+func (br *Branch) basesNear(tree *api.Tree) []string {
+	bases := []string{br.Base()}
+	if tip := br.CommitByID(tree.GetCommit()); tip != nil && br.described.Probing {
+		for i, good := range br.hosts.Good()[:min(2, len(br.hosts.Good()))] {
+			// The next newer base is further away if the tree lacks that one's commit.
+			newer := br.hosts.Running().GetRelease()
+			if i > 0 {
+				newer = br.hosts.Good()[i-1]
+			}
+			if slices.Contains(tree.Without, newer.GetCommit()) {
+				bases = slices.Insert(bases, 0, good.Build)
+			}
+		}
+	}
+	return bases
 }
 
 // StoreBase returns the build against which stores should receive this one. They use the same base as its publisher,

@@ -74,7 +74,7 @@ func (br Editor) registerBuild(by string, req *api.RegisterBuildRequest) error {
 		others := slices.DeleteFunc(slices.Clone(b.Trees), func(old *api.Tree) bool { return proto.Equal(old, tree) })
 		b.Trees = lists.Newest(append(others, tree), keptTrees)
 	}
-	b.UploadBase = br.chooseBase(req.Bases, b.Id)
+	b.UploadBase = br.chooseBase(req.Bases, b.Id, req.Tree)
 	if c := br.CommitByID(req.Commit); c != nil && c.Built == nil && req.Attempt == c.Rebuilds+1 {
 		c.Storing = b.Id
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -26,7 +27,14 @@ const (
 	stuckUploadFactor = 6
 )
 
-// uploads tracks one service's uploads. It finds out how many the stores can take at once from how much they slow each other.
+// A lane has the uploads that take turns with each other. A probe's delta is much smaller than a tree's, so in one lane it would wait
+// behind those, and they would seem slow beside it.
+type lane struct {
+	service string
+	probes  bool
+}
+
+// uploads tracks one lane's uploads. It finds out how many the stores can take at once from how much they slow each other.
 type uploads struct {
 	// By job: when each upload was allowed to begin, and when each waiting builder last asked.
 	running, waiting map[string]time.Duration
@@ -46,10 +54,11 @@ func (q *Queue) MustWaitToUpload(at *api.Stamp, service, job string) bool {
 	if err != nil || len(svc.CanaryGroups) == 0 {
 		return false
 	}
-	if q.uploads[service] == nil {
-		q.uploads[service] = &uploads{running: map[string]time.Duration{}, waiting: map[string]time.Duration{}, limit: leastUploads}
+	key := lane{service, strings.HasSuffix(job, fleet.ProbeSuffix)}
+	if q.uploads[key] == nil {
+		q.uploads[key] = &uploads{running: map[string]time.Duration{}, waiting: map[string]time.Duration{}, limit: leastUploads}
 	}
-	u, now := q.uploads[service], fleet.Millis(at.FleetMs)
+	u, now := q.uploads[key], fleet.Millis(at.FleetMs)
 	maps.DeleteFunc(u.waiting, func(_ string, asked time.Duration) bool { return now > asked+waitingLife })
 	q.noteFinished(now, svc, u)
 	if _, running := u.running[job]; running {

@@ -72,9 +72,26 @@ func (t *Train) worthWaiting(svc *state.Service, after uint64, ready, later pros
 	if age(leftBehind, later.at) <= t.Canaries.usualDelay*5/4 {
 		return false
 	}
+	return age(oldest, later.at) < age(leftBehind, leaves+cycle(svc))
+}
+
+// timedRollouts is how many of the latest rollouts say how long one takes.
+const timedRollouts = 3
+
+// cycle returns the least time between two departures. Rollouts also have to start their programs, which only the latest successes show.
+func cycle(svc *state.Service) time.Duration {
+	var tookMs []int64
+	for _, r := range svc.Rollouts[max(0, len(svc.Rollouts)-timedRollouts):] {
+		if r.ToSeq != 0 && r.StageIndex == 0 && r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
+			tookMs = append(tookMs, r.Ending.Ended.FleetMs-r.Accepted.FleetMs)
+		}
+	}
 	policy := svc.Spec.Policy
-	cycle := fleet.Millis(max(policy.BakeMs*int64(len(policy.WavesPercent)), policy.EveryMs))
-	return age(oldest, later.at) < age(leftBehind, leaves+cycle)
+	leastMs := max(policy.BakeMs*int64(len(policy.WavesPercent)), policy.EveryMs)
+	if len(tookMs) > 0 {
+		leastMs = max(leastMs, slices.Min(tookMs))
+	}
+	return fleet.Millis(leastMs)
 }
 
 // firstSoundAfter returns the oldest waiting commit after a seq that is not held, blamed or reverted, or nil.

@@ -157,7 +157,16 @@ func (k *Canaries) verdictDue(svc *state.Service, e *judge.Entry) (at time.Durat
 			continue
 		}
 		i := slices.IndexFunc(k.rounds, func(round *rollout.Round) bool { return round.Sides[0].Run.Trial == id })
-		if i < 0 {
+		if open := suspect.Trial.GetOpen(); i < 0 && open != nil && !open.OnHosts && svc.Described().Slow {
+			// Its builder tries the suspect's side twice. One that is much later than that has some trouble.
+			build := svc.UsualBuildTime()
+			due := fleet.Millis(open.Began.FleetMs) + 2*build
+			if k.Now() > due+build/10 {
+				return 0, false
+			}
+			at = max(at, due, k.Now()+rollout.StepEvery)
+			continue
+		} else if i < 0 {
 			return 0, false
 		}
 		round := k.rounds[i]

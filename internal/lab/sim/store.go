@@ -65,6 +65,7 @@ func (p *machine) register(b *build, bases []*build, job *world.Job, key string,
 	req := &api.RegisterBuildRequest{Service: b.service, Build: b.ID, SizeBytes: b.size}
 	if job != nil {
 		req.Commit, req.Attempt = job.Commit, job.Attempt
+		req.Tree = &api.Tree{Commit: job.Tip, Without: job.Without} // For a round's control that is a little off.
 	}
 	for _, base := range bases {
 		req.Bases = append(req.Bases, base.ID)
