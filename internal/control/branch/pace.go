@@ -18,6 +18,8 @@ const (
 	// slowBuild, or two bakes and at least quickBuild.
 	crowdOf               = 5
 	slowBuild, quickBuild = 2 * time.Minute, 20 * time.Second
+	// averagedBuilds is the time, in builds, over which the rate of commits is taken.
+	averagedBuilds = 4
 	// countedCommits is how many of the latest commits say how many fail.
 	countedCommits = 300
 	// Before any has been counted, one commit in firstRisk is taken to fail.
@@ -74,17 +76,17 @@ func (br *Branch) isCrowded(commits []*api.Commit) bool {
 	return false
 }
 
-// Arrivals returns how many of the service's own commits have come in the time of one build before a fleet time.
-func (br *Branch) Arrivals(now time.Duration) (n int) {
-	since := now - br.LeastBuildTime()
+// Arrivals returns how many of the service's own commits have lately come in the time of one build.
+func (br *Branch) Arrivals(now time.Duration) float64 {
+	build, count, first := br.LeastBuildTime(), 0, now
 	for _, c := range slices.Backward(br.Commits) {
-		if fleet.Millis(c.Seen.FleetMs) <= since {
+		if seen := fleet.Millis(c.Seen.FleetMs); seen <= now-averagedBuilds*build {
 			break
 		} else if !c.Ignored && !c.Dropped {
-			n++
+			count, first = count+1, seen
 		}
 	}
-	return n
+	return float64(count) / max(1, float64(now-first)/float64(max(build, time.Second)))
 }
 
 // UsualRisk returns the share of the latest commits that have been suspects.

@@ -49,6 +49,14 @@ func TestATreeThatWillProbablyFailDoesNotCoverTheCommitsBeforeItsFault(t *testin
 	}
 }
 
+func TestATreeThatWaitsForARoundDoesNotCoverTheCommitsBeforeItsSuspect(t *testing.T) {
+	b := busy(30, 30, 0)
+	b.Commits[20], b.Commits[29].Tree = Commit{Suspect: true, Tree: Closed}, UnderWay
+	if plan := Plan(b, 3); !slices.Equal(plan, []Try{{Last: 19}}) {
+		t.Errorf("the plan is %v", plan)
+	}
+}
+
 func TestEveryCommitGetsATreeInTheEndHoweverSmallItsChance(t *testing.T) {
 	b := busy(1, 0, 0.9)
 	if plan := Plan(b, 3); len(plan) > 0 {
