@@ -2116,9 +2116,12 @@ func (x *FactSet) GetHosts() []byte {
 }
 
 type AskBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	Wanted        []*Activation          `protobuf:"bytes,2,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Root   []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Wanted []*Activation          `protobuf:"bytes,2,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	// The hosts that ask. No host starts a release without having asked, so the leader knows which a build cannot have harmed. If this is
+	// absent, as from a relay of version 0.4.0 or in a very large batch, any host may be among them.
+	Hosts         []byte `protobuf:"bytes,9300,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2163,6 +2166,13 @@ func (x *AskBatch) GetRoot() []byte {
 func (x *AskBatch) GetWanted() []*Activation {
 	if x != nil {
 		return x.Wanted
+	}
+	return nil
+}
+
+func (x *AskBatch) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
 	}
 	return nil
 }
@@ -2753,10 +2763,11 @@ const file_link_proto_rawDesc = "" +
 	"\v_only_hosts\"G\n" +
 	"\aFactSet\x12&\n" +
 	"\x04fact\x18\x01 \x01(\v2\x12.fleetwave.v1.FactR\x04fact\x12\x14\n" +
-	"\x05hosts\x18\x02 \x01(\fR\x05hosts\"P\n" +
+	"\x05hosts\x18\x02 \x01(\fR\x05hosts\"g\n" +
 	"\bAskBatch\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x120\n" +
-	"\x06wanted\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\x06wanted\"L\n" +
+	"\x06wanted\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\x06wanted\x12\x15\n" +
+	"\x05hosts\x18\xd4H \x01(\fR\x05hosts\"L\n" +
 	"\n" +
 	"GrantReply\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12*\n" +

@@ -57,6 +57,9 @@ func BottleneckName(b api.Bottleneck) string {
 	return strings.ToLower(strings.TrimPrefix(b.String(), "BOTTLENECK_"))
 }
 
+// MaxAskingHostsBytes bounds the set of hosts in an api.AskBatch. It has room for 8,000 that are scattered.
+const MaxAskingHostsBytes = 16 << 10
+
 // MaxCanaryGroups limits the assignments that canaries add to a goal.
 const MaxCanaryGroups = 64
 

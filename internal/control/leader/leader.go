@@ -188,6 +188,7 @@ func (l *Leader) Resolved(p *Proposal, applied bool) {
 // Grant answers a relay's batch of requests for permits.
 func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 	l.Stamp = now
+	l.NoteAsks(asks)
 	grant := &api.Grant{Root: asks.GetRoot()}
 	for _, want := range asks.GetWanted() {
 		if svc, err := l.State.Service(want.Service); err == nil && svc.Loss != nil {

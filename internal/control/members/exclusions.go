@@ -49,6 +49,9 @@ func (reg Editor) changeCount(by string, change *api.ChangeNodeRequest) error {
 		ends, subject = api.Node_EXCLUSION_ENDS_UNSPECIFIED, subject+" until included"
 	}
 	if change.Hosts != nil {
+		if !change.UntilIncluded && !reg.NotesHosts() {
+			return rejection.Conflictf("an exclusion cannot end by itself until every controller has been upgraded: give --until-included")
+		}
 		// A mistaken selector must not let rollouts succeed on a few hosts.
 		if services := reg.services.LosingMostTo(hosts); len(services) > 0 && !change.Confirmed {
 			return rejection.Conflictf("%s %s, whose rollouts would then succeed on the rest alone", fleet.TakesMostHosts, fleet.FirstNames(services))

@@ -38,8 +38,7 @@ func (p *progress) cleanLeavers() *roaring.Bitmap {
 		return roaring.AndNot(left, p.toldAmong(left))
 	}
 	// A program that never gets ready has not failed until its start times out, and an autoscaler may be quicker than that.
-	mayHaveStarted := roaring.Or(p.started, p.exposure.unheard)
-	left.AndNot(roaring.AndNot(mayHaveStarted, p.exposure.wasHealthy))
+	left.AndNot(roaring.AndNot(p.exposure.exposed, p.exposure.wasHealthy))
 	left.AndNot(p.everFailed())
 	return left
 }

@@ -89,6 +89,23 @@ func TestAHostThatDiedBeforeItsWaveIsNoVictim(t *testing.T) {
 	}
 }
 
+func TestOnlyHostsThatMayHaveAskedForAPermitAreVictims(t *testing.T) {
+	for _, c := range []struct{ asked, oldRelays, succeeds bool }{{false, false, true}, {true, false, false}, {false, true, false}} {
+		r := settledRig(t, withBothRules(&api.Policy{BakeMs: 6000, DeadlineMs: 60_000}))
+		r.oldRelays = c.oldRelays
+		r.hosts[0].slow = true // It is gone, and its last report has yet to expire.
+		v1 := r.ship("v1")
+		if r.untilWave(1); c.asked {
+			r.grantedIn("", v1.Release, r.hosts[0].Number)
+		}
+		r.runFor(5 * time.Second)
+		r.hosts[0].dead = true
+		if ending := r.ending(v1); (ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED) != c.succeeds {
+			t.Errorf("%+v: %v", c, ending)
+		}
+	}
+}
+
 func TestNoRuleCoversForABuildThatTakesHostsDown(t *testing.T) {
 	everywhere := func(*host) bool { return true }
 	for name, c := range map[string]struct {

@@ -13,7 +13,7 @@ import (
 )
 
 // This file tells the hosts that a rollout's build may have taken down from those that an outage has. A host that falls silent after
-// it was told to run the build is a victim, and stays in the count. The exception is one that had become healthy, and has then fallen
+// it has asked for a permit to start the build is a victim, and stays in the count. The exception is one that had become healthy, and has then fallen
 // silent together with its whole rack or region. See journal/lost-hosts.md.
 
 const (
@@ -26,19 +26,22 @@ const (
 
 // exposure is what a leader knows of how far each of a rollout's hosts had come when it was lost.
 type exposure struct {
-	// exposed are the hosts that have reported while they were told to run the release. No other can have started it.
+	// exposed are the hosts that may have asked for a permit while they were told to run the release. No other can have started it.
+	// A report of the start would not do, since a build can take its host down before that is sent.
 	exposed *roaring.Bitmap
+	// asked are the hosts that may have asked since the last observation.
+	asked *roaring.Bitmap
 	// wasHealthy are the hosts that have been healthy on the release.
 	wasHealthy *roaring.Bitmap
-	// unheard are the exposed hosts that have yet to report to this leader, and lostEarlier those of them that an earlier one took for victims.
-	unheard, lostEarlier *roaring.Bitmap
+	// lostEarlier are the hosts that an earlier leader took for victims, and that have yet to report to this one.
+	lostEarlier *roaring.Bitmap
 	// inOutage are the hosts whose present silence an outage explains.
 	inOutage *roaring.Bitmap
 
 	// The rest is as of the last look, and the next is due at lookAt.
 	lookAt time.Duration
 	// lostTogether are the hosts that have fallen silent with their whole place, and witnessed those of them that did so with a host
-	// which had either not been told to run the release, or had served an earlier wave's bake.
+	// which had either not been exposed, or had served an earlier wave's bake.
 	lostTogether, witnessed *roaring.Bitmap
 }
 
@@ -46,7 +49,7 @@ type exposure struct {
 func (p *progress) newExposure() exposure {
 	told := p.toldAmong(roaring.Or(p.counted, fleet.Hosts(p.HostNotes.GetSlow())))
 	e := exposure{
-		exposed: told, unheard: told.Clone(), lostEarlier: fleet.Hosts(p.HostNotes.GetVictims()), wasHealthy: p.hostsOfFinishedWaves(),
+		exposed: told, asked: roaring.New(), lostEarlier: fleet.Hosts(p.HostNotes.GetVictims()), wasHealthy: p.hostsOfFinishedWaves(),
 		inOutage: roaring.New(), lostTogether: roaring.New(), witnessed: roaring.New(),
 	}
 	if track.OpenWave(p.Rollout).GetReached() != nil {
@@ -71,16 +74,42 @@ func (p *progress) hostsOfFinishedWaves() *roaring.Bitmap {
 	return roaring.New()
 }
 
+// NoteAsks takes a relay's batch of requests for permits, before it is answered.
+func (t *Term) NoteAsks(asks *api.AskBatch) {
+	var hosts *roaring.Bitmap
+	noted := map[*progress]bool{}
+	for _, want := range asks.GetWanted() {
+		tracker := t.trackers[want.GetService()]
+		if tracker == nil || tracker.progress == nil || tracker.progress.Release.Id != want.Release || noted[tracker.progress] {
+			continue
+		}
+		if hosts == nil {
+			hosts = t.hostsThatAsk(asks)
+		}
+		tracker.progress.exposure.asked.Or(hosts)
+		noted[tracker.progress] = true
+	}
+}
+
+func (t *Term) hostsThatAsk(asks *api.AskBatch) *roaring.Bitmap {
+	if len(asks.Hosts) > 0 && len(asks.Hosts) <= fleet.MaxAskingHostsBytes {
+		if hosts, err := fleet.DecodeHosts(asks.Hosts); err == nil {
+			return hosts
+		}
+	}
+	return t.Reports.Present()
+}
+
 func (p *progress) noteExposure() {
 	if p.exposure.exposed == nil {
 		p.exposure = p.newExposure()
 	}
 	e, present := &p.exposure, p.Reports.Present()
-	e.exposed.Or(p.toldAmong(roaring.And(present, p.countable)))
+	e.exposed.Or(p.toldAmong(roaring.And(p.countable, roaring.Or(e.asked, p.reported(api.Fact_KIND_STARTED, p.Id)))))
+	e.asked.Clear()
 	e.wasHealthy.Or(p.reported(api.Fact_KIND_HEALTHY, p.Release.Id))
-	for _, whileSilent := range []*roaring.Bitmap{e.unheard, e.lostEarlier, e.inOutage} {
-		whileSilent.AndNot(present)
-	}
+	e.lostEarlier.AndNot(present)
+	e.inOutage.AndNot(present)
 	if p.Now() >= e.lookAt && p.HadTimeForReports() {
 		e.lookAt = p.Now() + checkSilenceEvery
 		p.lookForOutages()

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -63,11 +65,12 @@ func (r *Relay) batchAsks(l *Leader) *api.AskBatch {
 	if len(r.waiting) == 0 {
 		return nil
 	}
-	m := &api.AskBatch{}
+	m, hosts := &api.AskBatch{}, roaring.New()
 	nonces := make([][]byte, len(r.waiting))
 	var unknown []*api.Activation
 	for i, a := range r.waiting {
 		nonces[i] = a.nonce
+		hosts.Add(a.host.node.Number)
 		for _, want := range a.wants {
 			m.Wanted = addWanted(m.Wanted, want)
 		}
@@ -83,6 +86,9 @@ func (r *Relay) batchAsks(l *Leader) *api.AskBatch {
 	b := &batch{asks: r.waiting, tree: fleet.NewNonceTree(nonces), leader: l}
 	r.batches, r.waiting = append(r.batches, b), nil
 	m.Root = b.tree.Root()
+	if encoded := fleet.EncodeHosts(hosts); len(encoded) <= fleet.MaxAskingHostsBytes {
+		m.Hosts = encoded
+	}
 	return m
 }
 
