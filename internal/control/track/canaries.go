@@ -36,7 +36,8 @@ const choosesCanariesFrom = 4
 // CheckCanaryShare refuses a file that some controller would misread.
 func CheckCanaryShare(spec *api.Service, version uint32) error {
 	if spec.Policy.GetCanary().GetShare() != nil && version < choosesCanariesFrom {
-		return rejection.Conflictf("rollout.canary.share needs every controller to be upgraded first: until then, choose canaries by their labels")
+		return rejection.Conflictf("rollout.canary.share needs every controller to be upgraded first, so choose canaries by their labels until then. " +
+			"If the fleet has only just been created, try again in a second")
 	}
 	return nil
 }
