@@ -197,7 +197,7 @@ func (f *failures) strike(r *api.Release, p *api.Program, why string) {
 	// The host gives up at once if the start timed out, or if a restart failed while clients were waiting. More tries
 	// would take too long. A second look is a single try.
 	keptClientsWaiting := record.Strikes > 1 && p.ReadyNs == 0 && !f.served()
-	if failsSecondLook || p.Fault == api.Program_FAULT_NEVER_READY || keptClientsWaiting || f.crashedYoung(p, record) {
+	if failsSecondLook || p.Fault == api.Program_FAULT_NEVER_READY || keptClientsWaiting || f.crashedYoung(p) {
 		record.Strikes = max(record.Strikes, MaxTries)
 	}
 	f.answerForFallback(p, api.Record_FALLBACK_FAILS)
@@ -212,13 +212,14 @@ func (f *failures) strike(r *api.Release, p *api.Program, why string) {
 	f.blockedStarts = 0
 }
 
-// crashedYoung reports whether a candidate's first failure is one after which it gets no more clients. It must have crashed by itself
+// crashedYoung reports whether a candidate's failure is one after which it gets no more clients. It must have crashed by itself
 // soon after it got ready, and the host must be able to take its second look beside the fallback. Any other failure may be an accident,
-// which must not cost a sound rollout this host. See journal/crashing-builds.md.
-func (f *failures) crashedYoung(p *api.Program, record *api.Record) bool {
+// which must not cost a sound rollout this host. Canaries leave the decision to a trial. See journal/crashing-builds.md.
+func (f *failures) crashedYoung(p *api.Program) bool {
 	young := p.ReadyNs != 0 && time.Duration(p.FaultNs-p.ReadyNs) < youngFor
+	inWave := f.isCandidate(p) && !fleet.IsCanaryGroup(f.assigned.Group)
 	fallback := f.assigned.Fallback
-	return p.ByItself && young && f.owesSecondLook(record) && fallback != nil && !f.lacks(fallback) && f.canWatch()
+	return p.ByItself && young && inWave && fallback != nil && !runs(p, fallback) && !f.lacks(fallback) && f.canWatch()
 }
 
 func (f *failures) noteHostError(r *api.Release, why string) {
