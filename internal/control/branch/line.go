@@ -71,8 +71,9 @@ func (br *Branch) describeBranch() *judge.Branch {
 			b.IgnoredDependants = append(b.IgnoredDependants, c)
 		}
 	}
+	// After a rollback nothing older than the floor may ship, so the newest tree goes first however many wait.
 	b.Slow = br.buildsAreSlow()
-	if b.Crowded = b.Slow && br.isCrowded(b.Commits); br.mayProbe() {
+	if b.Crowded = b.Slow && b.ShippedSeq >= b.Floor && br.isCrowded(b.Commits); br.mayProbe() {
 		b.Probe, b.Probing = br.probeEvidence, b.Crowded
 	}
 	b.Unproven = br.findUnproven(b)

@@ -58,12 +58,12 @@ func TestATreeThatWaitsForARoundDoesNotCoverTheCommitsBeforeItsSuspect(t *testin
 }
 
 func TestEveryCommitGetsATreeInTheEndHoweverSmallItsChance(t *testing.T) {
-	b := busy(1, 0, 0.9)
+	b := busy(9, 0, 0.9)
 	if plan := Plan(b, 3); len(plan) > 0 {
 		t.Errorf("at first the plan is %v", plan)
 	}
-	if b.Commits[0].Waited = time.Hour; len(Plan(b, 3)) != 1 {
-		t.Error("after an hour it has none")
+	if b.Commits[0].Waited = 2 * build; !slices.Contains(Plan(b, 3), Try{Last: 8}) {
+		t.Error("after the time of two builds the head has none")
 	}
 }
 
