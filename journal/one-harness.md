@@ -62,4 +62,4 @@ The other 283 ids were played later, on 59c908c7, 22 at once on ten cores. Three
 
 - TR80 wanted `echo` to turn a variable's `\n` into a line break. The fix of CN136 ends that on purpose, with an upgrade step, so the script is deleted.
 - BY10 and CN107 showed in that run, and not in one more on idler cores. Neither showed in one run of 0.4.0. In BY10 the new store was short of room, so waiting builds were given up, which the script counts as the fault; the next build shipped.
-  In CN107 a rollout had not ended after a minute, and the cause was not found.
+  In CN107 a rollout had not ended after a minute. That was [a second form of the bug](bugs/CN107-included-host-not-ignored.md#a-second-form).
