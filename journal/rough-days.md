@@ -1,0 +1,66 @@
+# Measuring rough days
+
+Version 0.4.0 kept its 30 minutes on the one day that it was tuned for. Before anything was changed for other days, the lab had to
+measure them truthfully. This entry says where it did not, and gives the figures that [the planner](planner.md) is compared with.
+
+## What was wrong with the lab
+
+| It did | A real fleet does | Effect |
+|---|---|---|
+| Charged one build, in one job, for a round. | A round takes two of a builder's two slots. A side that fails beside a success is built again alone, so a round about a broken build takes two build times. The builder's other job waits meanwhile: a probe of 300 s took 598 s. | It flattered. |
+| Kept a flaky commit in the source as a fault, until `fixed_after`. | The manual says that one build fails. | With `fixed_after: 310`, nearly every tree from commit 152 of `rough-hour` on failed its first build. That is hundreds of failures where twelve were meant. The flaky commit also hid the crashes of earlier ones. |
+| Left out of its percentiles the commits that could never ship. | Their authors wait for ever. | It flattered days that end on a fault. |
+| Looked for an outage of builds only as a job began. | A build fails if the outage is on at either end. | Small. |
+
+The second row was found by reading, while a scenario was being taught to draw its flaky commits. It overturns the first diagnosis, which
+was that flaky builds do the most harm: they had seemed to take `rough-hour` from 4,360 s to 9,814 s. With twelve single failures, and
+with rounds charged in full, the same file takes 4,830 s, and days without any flaky build take nearly as long. The harm comes from finding faults one
+after another. **So no figure of 0.4.0's lab for a day with flaky commits can be compared with one of today's.** The old behaviour is a fair,
+harsh test of its own, and stays as `every_tree: true`.
+
+With true costs, 0.4.0's rules failed their own test of slow builds, at 2,473 s. The test was not changed, and the planner passes it.
+
+## The baseline
+
+These are the rules of 0.4.0 (commit 046812aa), with the corrected simulator applied to a checkout of it. Each cell is the slowest 1% in seconds,
+from `fleetwave-lab table FILE --seeds 101,102,103`.
+
+| Day | Old simulator, one seed | Seed 101 | 102 | 103 | Builds for each commit | Bad commits reverted |
+|---|--:|--:|--:|--:|--:|--:|
+| `days/rough` | 9,814 | 4,301 | **5,251** | 4,962 | 2.3 to 2.9 | 0 of 54 |
+| `days/rough-steady` | 4,360 | **4,742** | 4,571 | 4,675 | 2.3 to 2.8 | 0 of 54 |
+| `days/rough-services` | | 2,993 | 3,318 | **3,639** | 3.0 to 3.6 | 13 of 78 |
+| `corvane-day` | 1,564 | **2,009** | 1,886 | 1,997 | 1.4 to 1.5 | 0 of 27 |
+| `slow-builds` | 1,465 | 1,658 | 1,538 | **1,679** | 1.4 | 0 of 27 |
+| `days/base` | 1,256 | **1,595** | 1,511 | 1,351 | 1.4 to 1.5 | 0 of 15 |
+| `days/clustered` | 2,149 | 2,336 | 2,454 | **2,911** | 1.5 to 1.6 | 0 of 15 |
+| `days/bad-3` | 2,537 | 3,181 | **3,226** | 3,095 | 2.1 | 0 of 27 |
+| `days/builders-20` | 1,872 | 2,174 | 2,263 | **2,338** | 1.5 | 0 of 15 |
+| `days/no-bad` | 696 | 690 | **698** | 689 | 1.8 | |
+| `bad-day` | | **52** | 52 | 48 | 1.3 to 1.4 | 0 of 18 |
+
+The first two cells of the old simulator are of `rough-hour.yaml`, which is one fixed draw. True costs add 15 to 35% to the days that have bad commits and no flaky ones, and nothing to `no-bad`.
+In two runs of `rough-services` all 200 counted hosts ran a bad build. With `every_tree` on the flaky commits of `rough`, 172 of 582 sound commits
+had not shipped when the run gave up (seed 1). The runs of `corvane-bad-day` and `corvane-rough-hour` were stopped after nine minutes, and have no figure.
+
+## How long a run takes
+
+`rough-hour` first took over eight minutes. The profile was flat, but for the leader: 46% went on steps every 20 ms, most of which found nothing to do.
+
+| Change | Result |
+|---|---|
+| Step the leader every 100 ms, and gather its wake-ups for 50 ms, if every bake is 30 s or more | Kept. The first 25 simulated minutes took about 40 s, from 60, on busy cores. |
+| Collect garbage at 400% in place of 120% | Taken back. It saved a tenth of the time, but four runs at once reached 14 GB and stalled for minutes. |
+| Run the table's days side by side | Kept. A run uses little more than one core. |
+
+What remains is the product's own work for each command, and the hosts' reports.
+
+## Choices
+
+- **Draws are made when a file is read,** and become plain lists of positions. So a history says exactly what was played, and nothing else in the lab knows of draws.
+  Behaviours are dealt in turn, and not drawn, so that seeds differ in where the faults are and not in how many there are of each kind.
+- **A flaky commit fails the first build that contains it,** whichever tree that is. Tying it to the commit's own tree would have let a planner that skips commits escape it.
+- **A commit in many services lands in a repository of each.** One shared repository would be truer, but the lab's model of a branch, and all that checks it, has one service.
+  As it is, no service profits from another's revert. The hazards of a shared branch are left to the scripts.
+- **Builds that were stopped count as builds.** The table gives those that finished too.
+- **The simulator still shows only the latest fault of a tree,** unless one stops the build. A real program would show the earliest to strike.
