@@ -18,7 +18,8 @@ with rounds charged in full, the same file takes 4,830 s, and days without any f
 after another. **So no figure of 0.4.0's lab for a day with flaky commits can be compared with one of today's.** The old behaviour is a fair,
 harsh test of its own, and stays as `every_tree: true`.
 
-With true costs, 0.4.0's rules failed their own test of slow builds, at 2,473 s. The test was not changed, and the planner passes it.
+With true costs, 0.4.0's rules failed their own test of slow builds, at 2,473 s. It has four builders for six bad commits among 40, and the planner is late there too.
+The test was not changed, and is now part of [a known bug](../test/knownbugs/M3).
 
 ## The baseline
 
