@@ -69,6 +69,9 @@ func (tr *Track) prefetches() (prefetches []*api.Stage) {
 		add(r.Build, r.SizeBytes, before)
 		before = r
 	}
+	if b := tr.largeShipment(); b != nil {
+		add(b.Id, b.SizeBytes, stable)
+	}
 	return prefetches
 }
 

@@ -244,13 +244,7 @@ func (l lookup) bar(req *api.LiftBarRequest) (string, error) {
 // beingShipped returns a build that an operator is uploading, and has yet to give the order for, or nil.
 func (tr *Track) beingShipped(now time.Duration) *api.Build {
 	for _, b := range slices.Backward(tr.Builds) {
-		since := b.Registered.GetFleetMs()
-		if !b.ForShip || branch.IsStored(b) || now >= fleet.Millis(since)+fleet.UploadNoticeLife {
-			continue
-		}
-		started := slices.ContainsFunc(tr.Rollouts, func(r *api.Rollout) bool { return r.Release.Build == b.Id && r.Accepted.FleetMs >= since })
-		answered := slices.ContainsFunc(tr.registry.Data().Receipts, func(r *api.OrderReceipt) bool { return r.Build == b.Id && r.FleetMs >= since })
-		if !started && !answered {
+		if !branch.IsStored(b) && tr.awaitsOrder(b, now, fleet.UploadNoticeLife) {
 			return b
 		}
 	}

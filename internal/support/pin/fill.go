@@ -3,6 +3,7 @@ package pin
 import (
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -12,6 +13,14 @@ import (
 // ErrSealed means that a file cannot be written through its pin.
 var ErrSealed = errors.New("the file is not being filled")
 
+const (
+	// Memory is taken in regions. Each request for huge pages waits for every core to run a job of the kernel's, which takes longer
+	// than clearing one page.
+	regionBytes = 16 * hugePageBytes
+	// allocators take the regions ahead of the writers.
+	allocators = 2
+)
+
 // filling is what a pin has while its owner writes the file.
 type filling struct {
 	active atomic.Bool
@@ -20,7 +29,7 @@ type filling struct {
 	writer *os.File
 	// On a tmpfs the file is written through a mapping, which many cores can do at once.
 	mapped []byte
-	huge   []sync.Once // for each huge page
+	huge   []sync.Once // for each region
 }
 
 // OpenToFill is Open for a file that the caller is about to write, with Write or Fill. It cannot be run until Seal.
@@ -46,7 +55,7 @@ func (f *File) startFilling() error {
 		err = errors.New("the file has other names, by which it may be run")
 	} else if f.inMemory {
 		w.mapped, err = mapAligned(writer, int64(len(f.bytes)), unix.PROT_READ|unix.PROT_WRITE)
-		w.huge = make([]sync.Once, len(f.bytes)/hugePageBytes)
+		w.huge = make([]sync.Once, (len(f.bytes)+regionBytes-1)/regionBytes)
 	} else {
 		err = f.watch.ignoreWrites(f.reader, true)
 	}
@@ -55,6 +64,13 @@ func (f *File) startFilling() error {
 	}
 	w.writer = writer
 	w.active.Store(true)
+	for first := range min(allocators, len(w.huge)) {
+		go func() {
+			for region := first; region < len(w.huge) && !f.closed.Load(); region += allocators {
+				_ = f.Fill(int64(region)*regionBytes, 1, func([]byte) {})
+			}
+		}()
+	}
 	return nil
 }
 
@@ -72,17 +88,20 @@ func (f *File) Fill(offset int64, n int, put func(place []byte)) error {
 	if w.mapped == nil {
 		return ErrSealed
 	}
-	for page := int(offset / hugePageBytes); page < len(w.huge) && int64(page)*hugePageBytes < offset+int64(n); page++ {
-		w.huge[page].Do(func() { makeHuge(w.mapped[page*hugePageBytes:][:hugePageBytes]) })
+	for region := int(offset / regionBytes); int64(region)*regionBytes < offset+int64(n); region++ {
+		w.huge[region].Do(func() { makeHuge(w.mapped[region*regionBytes : min((region+1)*regionBytes, len(w.mapped))]) })
 	}
 	return Guard(func() { put(w.mapped[offset:][:n:n]) })
 }
 
-// makeHuge gives part of a tmpfs a huge page, whatever its mount options are. That needs one small page to start from, and Linux 6.1.
-// Where it fails, the small pages come by faults.
-func makeHuge(page []byte) {
-	_ = unix.Madvise(page[:1], unix.MADV_POPULATE_WRITE)
-	_ = unix.Madvise(page, unix.MADV_COLLAPSE)
+// makeHuge gives part of a tmpfs huge pages, whatever its mount options are. Each needs one small page to start from, and Linux 6.1.
+// Where that fails, small pages come by faults.
+func makeHuge(region []byte) {
+	region = region[:len(region)/hugePageBytes*hugePageBytes]
+	for page := range slices.Chunk(region, hugePageBytes) {
+		_ = unix.Madvise(page[:1], unix.MADV_POPULATE_WRITE)
+	}
+	_ = unix.Madvise(region, unix.MADV_COLLAPSE)
 }
 
 // Write writes p at an offset.
