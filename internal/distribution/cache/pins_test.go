@@ -343,3 +343,29 @@ func TestAnAgentWithoutMemoryRunsWhatThisOneLeaves(t *testing.T) {
 		earlier.Close()
 	}
 }
+
+func TestAMirrorThatACrashCutShortIsWrittenAtOnce(t *testing.T) {
+	options, _ := byDefault(t)
+	builds, d := relinks(t, 2, 8), open(t, t.TempDir(), options)
+	check(t, fetchChain(t, d, builds).base().discardMirror())
+	d.Close()
+	d = open(t, d.dir, options)
+	c := get(t, d, builds[1])
+	check(t, c.Prepare(t.Context()))
+	if d.background.Wait(); c.base().mirrorBytes() == 0 {
+		t.Error("the base has no mirror")
+	}
+}
+
+// Pieces that are not decoded in place take buffers and then wait for the writer, and those that are do it the other way round.
+func TestAPieceInPlaceNeedsNoBufferThatOthersMayHold(t *testing.T) {
+	options, _ := byDefault(t)
+	builds, d := relinks(t, 2, 8), open(t, t.TempDir(), options)
+	mustFetch(t, d, builds[0])
+	for range cap(d.decoding) {
+		d.decoding.take(0)
+	}
+	c, err := fetchOn(d, builds[1], builds[0])
+	check(t, err)
+	wantUnproven(t, c, 0)
+}
