@@ -2,12 +2,80 @@
 
 ## The problem
 
-[Probes](thirty-minutes.md) only said where to look. Each fault was still confirmed by its own tree and its parent's, and no later fault could show before the line had been built again without it.
-That is a build and a run for each fault, so ten an hour were the limit. `scenarios/days/rough.yaml` has 18, and twelve flaky builds.
+[Probes](thirty-minutes.md) only said where to look. Each fault was still confirmed by its own tree and its parent's, and no later fault could show until the line had been built again without it.
+That is a build and a run for each fault, so ten an hour were the limit. `scenarios/days/rough.yaml` has 18, and twelve flaky builds. With version 0.4.0 its slowest 1% took 5,251 s.
+
+The floor is 625 s. Behind a commit that fails on canaries it is about 1,000 s: a probe, a round and two rollouts. Behind one that does not build it is 1,030 to 1,160 s, because a builder repeats the failed side of a round alone.
 
 ## The design
 
-- **A failed probe makes a suspect.** Its round begins at once, in its place on the branch, without the other suspects. The rules for rounds, holds and reverts are as they were.
-- **One score chooses the trees** (`internal/control/planner`). A tree is worth what it adds to each commit's chance of being in a tree that passes.
-- **A commit that has only failed to build cancels nothing.** Later trees that have it go on, and more are begun if such failures have usually been accidents.
-- **A round gets both builds of a builder.**
+- **A failed probe makes a suspect.** Its round begins at once, in its place on the branch and without the other suspects. If an earlier suspect turns up while the round is being built, it is begun again.
+  What a round, a hold and a revert take has not changed. So a probe may be wrong without harm, and none of the rules about misleading probes that an earlier attempt had were needed.
+- **One score chooses the trees** (`internal/control/planner`). A tree is worth what it adds to each commit's chance of being in a tree that passes, and old commits count for more.
+  It replaced leads, the head's turn, the order of trees that overtake, and the ranking of claims for preemption.
+- **A tree's failure is laid on the commits that nothing has proved** (`judge/unproven.go`). If that is only its own, it is a suspect although its parent was never built.
+- **Commits share a probe** if builders or canaries cannot keep up. If it fails, each gets a round.
+- **Each commit lasts through two bakes** where builds are slow, in its probe or in a tree. A tree could otherwise pass and leave 40 s before the probe of its newest commit failed.
+- **A commit that has only failed to build cancels nothing.** Later trees that have it go on, and more are begun in step with the share of such failures that have been accidents. These are *hedges*.
+- **A round gets both builds of a builder,** whose youngest job gives way.
+
+## What a flaky build should cost
+
+The day is `rough.yaml` cut to 300 commits and 12 hosts, with nine bad commits, no deaths and `deadline_s: 900`. Cells give the seeds 11 and 12, in simulated seconds. Each row changes one thing in the first.
+
+| Design | p50 | p99 | Builds for each commit |
+|---|--:|--:|--:|
+| **The round at once, with hedges** | 856, 954 | **1,220, 1,072** | 1.58, 1.68 |
+| No new hedges: only the trees under way go on | 897, 956 | 1,286, 1,226 | 1.64, 1.67 |
+| No hedges: `InDoubt` is false, and a suspect cancels every tree that has it | 947, 1,004 | 1,286, 1,314 | 1.62, 1.69 |
+| The probe is repeated first, and the commit stays in the line meanwhile | 908, 971 | 1,363, 1,327 | 1.57, 1.55 |
+| A round shares its builder with another job | 894, 946 | 1,342, 1,280 | 1.58, 1.58 |
+| Trees ship without a suspect before it has lost a round | 812, 829 | 1,439, and not within the run | 1.74, 1.76 |
+
+To repeat the probe first is the only design in which an accident costs exactly one build. But a real failure then costs four builds' time, and those make the tail. With the round as the repeat, an accident costs two builds, and later commits little or no time.
+
+The last row is an experiment, in which `judge.Begin` holds a suspect and one pass frees it. It would break P9, and is not offered. It gains 40 to 130 s in the median, and overtook five and seven sound commits.
+Those then return at the head, so they became the tail: one took 3,632 s, and seven had not shipped when the run ended. Their return was not tuned.
+
+## What else each change gains
+
+| Change | Day | Before | After |
+|---|---|--:|--:|
+| A freed commit returns after a head that is being built, and not in it | `rough-steady`, seed 1 | The last 13 commits took 1,700 s: their tree was begun seven times | FILL_RETURN |
+| The train knows when a round that only builds will end, and how long rollouts really take | `clustered`, seed 1 | 1,128 | 1,034 |
+| A tree that waits for a round does not cover the commits before the suspect | `corvane-day` cut to 330 commits and 18 hosts, seed 1 | 1,125 | 1,048 |
+| Probes have a near base and turns of their own at the stores, and there are no interim bases | The same | 1,119 | 1,098 |
+| Trees get a fifth of the builders, and not an eighth. A third gains nothing more | `no-bad`, seed 1 | 735 | 704 |
+| A tree that fails beside a built parent has its round at once, and a round that conflicts is planned again | One commit in five needs another, and git misses 30% of those | 4,380 | 1,130 |
+
+These were taken at different steps of the work, on one seed each, and one second can decide which train a tree catches. So differences under 100 s say little.
+
+## Wrong guesses
+
+- *That a tree which fails to build once, although all of its commits have been built, has had an accident.* Two commits can clash. Every later tree then failed once too, and they were repeated from the newest down, for 40 minutes.
+- *That the score would get round to every commit, since weights grow with age.* Behind several faults the head's chance was a millionth. `explore --with slow-builds` found a fix that never shipped. The head is now built once any commit has been in no tree for the time of two builds.
+- *That commits should share a probe before the canaries are full.* A chance burst then paired a sound commit with a bad one. Its round cost the commits behind it 250 s, where a queue for the canaries would have cost 20.
+- *That a round for every failed probe is affordable.* An outage of two minutes fails 40. So a probe that fails among many is repeated, and the stable release is run to see whether there is an incident.
+
+## Reverts
+
+A culprit in `base` should be reverted within 30 minutes of its merge. **It is not: none is within 75.** Beyond two lost rounds, a revert waits for two rounds that have every commit merged until `revert_after`,
+for a round with each later held commit, which may be a fix that fails alone, and for rounds of the whole branch. A commit has one round at a time, and each takes 365 to 600 s.
+
+- To make those rounds side by side would take about 25 builds for each culprit, or 0.75 more for each commit of a rough hour. On paper it ends after 30 to 33 minutes, since the last commits that must be tried are merged after 16. It was not built.
+- [A patch](quick-reverts.patch) asks for less where builds are slow: one round with those commits, on a control that need not have passed, and none with other held commits. FILL_QUICK
+  It keeps the letter of P9, but would revert a commit whose fix fails alone, and then the fix. So it was not taken.
+
+A later culprit is still not named while an earlier one is held. It may only need that one, and no tree can show otherwise.
+
+## Figures
+
+FILL_FIGURES
+
+## What is left
+
+- Commits that fail only together are found one after another, by a search of the line. Three such pairs in 200 commits cost over 2,000 s.
+- A culprit that only waves show is named, and not held. A hold needs a lost round, and rounds are made on canaries.
+- Three outages within 15 minutes still cost about 2,100 s.
+- With very few builders and many faults, as in [knownbugs/M3](../test/knownbugs/M3), the rounds alone fill the builders.
+- A plan costs no more beyond 400 waiting commits, and is made at most once for each change, claim or second. But the judge still walks every waiting commit for each command.

@@ -1,5 +1,7 @@
 # Thirty minutes with slow builds
 
+[The planner](planner.md) has since replaced the order of work that this entry describes, and its probes make suspects.
+
 ## The problem
 
 With builds of five minutes and a commit every 5.8 s (`scenarios/slow-builds.yaml`), 200 of 591 sound commits were live within 30 minutes, and the slowest 1% took 3,897 s.

@@ -45,8 +45,9 @@ func (br *Branch) ProbeRunTime() time.Duration {
 
 // findUnproven says which commits have yet to pass. Where builds are slow, only a long run counts.
 func (br *Branch) findUnproven(b *judge.Branch) judge.Unproven {
+	anyLength := !b.Slow || br.probeBakeMs() == 0
 	passed := func(run *api.CanaryRun) bool {
-		return run.Result == api.CanaryRun_RESULT_PASSED && run.Settings == br.nextDigest && (!b.Slow || run.LongBakeMs > 0)
+		return run.Result == api.CanaryRun_RESULT_PASSED && run.Settings == br.nextDigest && (anyLength || run.LongBakeMs > 0)
 	}
 	return judge.FindUnproven(b.Commits, b.Live, func(build string) bool { return slices.ContainsFunc(br.runsOf[build], passed) })
 }
@@ -65,7 +66,7 @@ func (br *Branch) probeEvidence(c *api.Commit) (e judge.Evidence, stands bool) {
 		e.Status = judge.Failed
 	case e.Canaries.PassedIn():
 		e.Status = judge.Passed
-	case br.Build(c.Probe.Build) == nil || br.Barred(c.Probe.Build) != nil:
+	case len(br.Build(c.Probe.Build).GetStores()) == 0 || br.Barred(c.Probe.Build) != nil:
 		return judge.Evidence{}, false
 	default:
 		e.Status = judge.Untried
@@ -183,5 +184,6 @@ func (br *Branch) finishProbe(c *api.Commit, builder string, done *api.FinishCom
 	c.Probe = &api.BuildResult{
 		Without: slices.DeleteFunc(slices.Clone(done.Without), func(id string) bool { return !lacked[id] }),
 		Builder: builder, Ended: now, TookMs: done.TookMs, Build: done.Build, Failure: fleet.Clip(done.Failure, maxSubjectBytes), Conflicts: done.Conflicts,
+		Overdue: done.Overdue,
 	}
 }

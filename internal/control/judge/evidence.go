@@ -96,7 +96,7 @@ func (e Evidence) FirstFailure() *api.Stamp {
 
 // WasOverdue reports whether any tree of the commit has been stopped for taking too long.
 func (e *Entry) WasOverdue() bool {
-	return slices.ContainsFunc(e.Results, (*api.BuildResult).GetOverdue)
+	return e.Probe.GetOverdue() || slices.ContainsFunc(e.Results, (*api.BuildResult).GetOverdue)
 }
 
 // MaxCancelledRuns is how often one build is tried without a result, before the canaries are taken to have nothing to say about it.

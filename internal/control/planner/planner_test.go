@@ -90,9 +90,11 @@ func TestCommitsShareAProbeOnlyIfBuildersOrCanariesAreShort(t *testing.T) {
 		"enough of both":                {func(*Branch) {}, 1},
 		"half of the builders":          {func(b *Branch) { b.Builds = 40 }, 2},
 		"builders that others need too": {func(b *Branch) { b.AllArrivals = 200 }, 3},
-		"a quarter of the canaries":     {func(b *Branch) { b.Groups = 6 }, 4},
-		"one builder":                   {func(b *Branch) { b.Builds = 1 }, maxBatch},
-		"one builder, and many faults":  {func(b *Branch) { b.Builds, b.Commits[2].Risk = 1, 0.2 }, 2},
+		"a quarter of the canaries":     {func(b *Branch) { b.Groups = 6 }, 3},
+		"a queue for the canaries":      {func(b *Branch) { b.ProbesToRun = 13 }, 2},
+		"far too few builders":          {func(b *Branch) { b.AllArrivals = 1000 }, maxBatch},
+		"too few for many rounds":       {func(b *Branch) { b.Builds = 12 }, 3},
+		"too few, and many faults":      {func(b *Branch) { b.AllArrivals, b.Commits[2].Risk = 1000, 0.2 }, 2},
 	} {
 		b := busy(12, 0, 0.02)
 		for i := 2; i < len(b.Commits); i++ {

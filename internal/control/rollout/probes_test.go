@@ -322,3 +322,29 @@ func TestARoundGetsBothBuildsOfABuilder(t *testing.T) {
 		t.Error("there was no round")
 	}
 }
+
+func TestAProbeThatHangsIsStoppedAndMakesASuspect(t *testing.T) {
+	f := newFarm(t, 20)
+	f.watch = func() {
+		for _, j := range f.running {
+			if f.treeAt(j.Tree.Commit, j.LeaveOut).has("hangs") {
+				j.ends = f.Time + time.Hour
+			}
+		}
+	}
+	f.rush(16, map[int]string{12: "hangs"})
+	if f.runFor(3 * slowBuild); !f.Entry("hangs").Suspect() {
+		t.Errorf("the train waits for %s", f.waitingFor())
+	}
+}
+
+func TestTheFixShipsAfterARollbackHoweverManyCommitsWait(t *testing.T) {
+	f := newFarm(t, 2)
+	f.merge("fault")
+	f.untilShipped("fault")
+	f.order(rollbackOrder())
+	f.wantLive("", time.Minute)
+	f.merge("c1 c2 c3 c4 c5 c6 c7 c8 c9 fix")
+	f.Must(thawOrder())
+	f.wantLive(strings.Join(f.merged[1:], " "), 2*slowBuild+6*canaryBake)
+}
