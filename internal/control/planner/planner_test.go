@@ -27,6 +27,16 @@ func TestASoundBranchHasItsHeadBuilt(t *testing.T) {
 	}
 }
 
+func TestALullDoesNotKeepASoundBranchsLastCommitWaiting(t *testing.T) {
+	b := busy(1, 0, 0.002)
+	if b.Commits[0].Waited = 10 * time.Second; len(Plan(b, 3)) > 0 {
+		t.Error("it has a tree at once")
+	}
+	if b.Commits[0].Waited = 20 * time.Second; len(Plan(b, 3)) != 1 {
+		t.Error("it has no tree after three commits' time")
+	}
+}
+
 func TestARoughBranchHasTheTreeBuiltThatProbesHaveProved(t *testing.T) {
 	if plan := Plan(busy(100, 30, 0.1), 1); !slices.Equal(plan, []Try{{Last: 29}}) {
 		t.Errorf("the plan is %v", plan)

@@ -348,3 +348,19 @@ func TestTheFixShipsAfterARollbackHoweverManyCommitsWait(t *testing.T) {
 	f.Must(thawOrder())
 	f.wantLive(strings.Join(f.merged[1:], " "), 2*slowBuild+6*canaryBake)
 }
+
+func TestAProbeIsUploadedAgainstTheReleaseThatIsNearestToIt(t *testing.T) {
+	f := newFarm(t, 20)
+	for i := 0; len(f.Svc().Good()) < 3; i++ {
+		f.merge(fmt.Sprint("c", i))
+		f.runFor(time.Second)
+	}
+	stable, fallback := f.Svc().Good()[0], f.Svc().Good()[1]
+	upload := &api.RegisterBuildRequest{
+		Build: statetest.BuildID("late"), SizeBytes: 1, Bases: []string{f.Svc().Base(), stable.Build, fallback.Build},
+		Tree: &api.Tree{Commit: f.Svc().Head, Without: []string{stable.Commit}},
+	}
+	if f.Must(&api.Command{Kind: &api.Command_RegisterBuild{RegisterBuild: upload}}); f.Svc().Build(upload.Build).UploadBase != fallback.Build {
+		t.Errorf("its base is %v", f.trees[f.Svc().Build(upload.Build).UploadBase])
+	}
+}
