@@ -108,7 +108,7 @@ func TestCommitsShareAProbeOnlyIfBuildersOrCanariesAreShort(t *testing.T) {
 	} {
 		b := busy(12, 0, 0.02)
 		for i := 2; i < len(b.Commits); i++ {
-			b.Commits[i].NeedsProbe = true
+			b.Commits[i].NeedsProbe, b.Commits[i].Tree = true, Closed
 		}
 		c.change(&b)
 		if plan := Plan(b, 0); !slices.Equal(plan, []Try{{First: 2, Last: 1 + c.want, IsProbe: true}}) {
@@ -119,7 +119,7 @@ func TestCommitsShareAProbeOnlyIfBuildersOrCanariesAreShort(t *testing.T) {
 
 func TestABatchWaitsOnlyBrieflyToFill(t *testing.T) {
 	b := busy(1, 0, 0.02)
-	b.Builds, b.Commits[0].NeedsProbe = 40, true
+	b.Builds, b.Commits[0].NeedsProbe, b.Commits[0].Tree = 40, true, Closed
 	if plan := Plan(b, 0); len(plan) > 0 {
 		t.Errorf("at first the plan is %v", plan)
 	}
