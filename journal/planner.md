@@ -41,7 +41,7 @@ Those then return at the head, so they became the tail: one took 3,632 s, and se
 
 | Change | Day | Before | After |
 |---|---|--:|--:|
-| A freed commit returns after a head that is being built, and not in it | `rough-steady`, seed 1 | The last 13 commits took 1,700 s: their tree was begun seven times | FILL_RETURN |
+| A freed commit returns after a head that is being built, and not in it | `rough-steady`, seed 1 | 1,728: the tree of the last 13 commits was begun again and again | Not run again. The other commits had taken at most 1,142 |
 | The train knows when a round that only builds will end, and how long rollouts really take | `clustered`, seed 1 | 1,128 | 1,034 |
 | A tree that waits for a round does not cover the commits before the suspect | `corvane-day` cut to 330 commits and 18 hosts, seed 1 | 1,125 | 1,048 |
 | Probes have a near base and turns of their own at the stores, and there are no interim bases | The same | 1,119 | 1,098 |
@@ -63,19 +63,36 @@ A culprit in `base` should be reverted within 30 minutes of its merge. **It is n
 for a round with each later held commit, which may be a fix that fails alone, and for rounds of the whole branch. A commit has one round at a time, and each takes 365 to 600 s.
 
 - To make those rounds side by side would take about 25 builds for each culprit, or 0.75 more for each commit of a rough hour. On paper it ends after 30 to 33 minutes, since the last commits that must be tried are merged after 16. It was not built.
-- [A patch](quick-reverts.patch) asks for less where builds are slow: one round with those commits, on a control that need not have passed, and none with other held commits. FILL_QUICK
+- [A patch](quick-reverts.patch) asks for less where builds are slow: one round with those commits, on a control that need not have passed, and none with other held commits. With it all five culprits of `base` were reverted, the slowest after 1,967 and 1,999 s (seeds 21 and 22).
   It keeps the letter of P9, but would revert a commit whose fix fails alone, and then the fix. So it was not taken.
 
 A later culprit is still not named while an earlier one is held. It may only need that one, and no tree can show otherwise.
 
 ## Figures
 
-FILL_FIGURES
+The slowest 1%, in simulated seconds, while the planner was tuned. The fleets were cut to 12 to 20 hosts and nothing died, unless a row says so. [Performance](../docs/PERFORMANCE.md) has the figures to quote.
+
+| Day | Seeds | p99 | Builds begun for each commit |
+|---|---|--:|--:|
+| `rough`, with its whole fleet | 2 | 1,145 | 1.59 |
+| `rough-services` | 1 | 1,362 | 1.82, of which 1.47 were finished |
+| `base` | 1 | 1,073 | 1.40 |
+| `clustered` | 1, 2 | 1,034, 1,037 | 1.41, 1.33 |
+| `bad-3` | 1 | 1,090 | 1.59 |
+| `builders-20` | 1, 11, 12 | 1,234, 1,248, 1,239 | 0.9 |
+| `corvane-day`, cut to 330 commits, with the deaths of its leader and its store | 2, 3 | 1,045, 1,032 | |
+| `no-bad` | 1 | 706, and 698 with version 0.4.0 on other seeds | 1.35 |
+| `bad-day` | 1, 2 | 51, 65. Without the planner they were 63, 66 | 1.37, 1.35 |
+| 200 commits, where every tree with a flaky commit fails its first build | 1 | 1,542 | 1.74 |
+| 200 commits, with six groups of canaries | 1 | 1,691 | 1.12 |
+
+`no-bad` pays 40 s for the second bake, and wins most of that back with more trees.
 
 ## What is left
 
 - Commits that fail only together are found one after another, by a search of the line. Three such pairs in 200 commits cost over 2,000 s.
 - A culprit that only waves show is named, and not held. A hold needs a lost round, and rounds are made on canaries.
+- A held commit that has been fixed may wait long for the round that frees it, since its rounds with other held commits go first.
 - Three outages within 15 minutes still cost about 2,100 s.
 - With very few builders and many faults, as in [knownbugs/M3](../test/knownbugs/M3), the rounds alone fill the builders.
 - A plan costs no more beyond 400 waiting commits, and is made at most once for each change, claim or second. But the judge still walks every waiting commit for each command.
