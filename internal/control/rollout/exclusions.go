@@ -17,6 +17,8 @@ const (
 	maxAbsentees, maxValuesSuggested = 10, 50
 	// A shorter silence than minAbsence may be that of a host which moves to another relay.
 	minAbsence = 5 * time.Second
+	// A host is back once it has been in order for minReturn.
+	minReturn = time.Second
 	// An order about an outage may come before the last reports of its hosts have expired.
 	orderMayPrecedeSilenceBy = 2 * fleet.ReportLife
 )
@@ -28,33 +30,51 @@ type exclusionReview struct {
 	lookAt time.Duration
 	// reporting are the hosts that have yet to be away.
 	reporting stopwatch
+	// inherited are those of them that an earlier leader excluded, and silentBefore are the hosts that were silent at the last look.
+	inherited, silentBefore *roaring.Bitmap
+	// returning are the hosts that have been away, and are in order again.
+	returning stopwatch
 }
 
 // ReviewExclusions returns the command that notes which excluded hosts are away, and includes those that are back, or nil.
 func (t *Term) ReviewExclusions() *api.Command { return t.exclusions.decide() }
 
 func (e *exclusionReview) decide() *api.Command {
-	if e.Now() < e.lookAt || !e.HadTimeForReports() {
+	if e.Now() < e.lookAt {
 		return nil
 	}
 	e.lookAt = e.Now() + checkSilenceEvery
-	reporting := e.State.ExcludedUntil(api.Node_EXCLUSION_ENDS_AFTER_ABSENCE).Clone()
-	e.reporting.update(e.Now(), reporting)
-	silent := &e.presence.silent
-	away := roaring.And(reporting, silent.hosts)
-	away.AndNot(e.reporting.joinedBy(away, e.Now()-orderMayPrecedeSilenceBy))
-	away.Or(silent.joinedBy(reporting, e.Now()-minAbsence))
-	if back := e.back(); !away.IsEmpty() || !back.IsEmpty() {
+	if away, back := e.away(), e.back(); !away.IsEmpty() || !back.IsEmpty() {
 		review := &api.ReviewExclusions{Away: fleet.EncodeHosts(away), Back: fleet.EncodeHosts(back)}
 		return &api.Command{Kind: &api.Command_ReviewExclusions{ReviewExclusions: review}}
 	}
 	return nil
 }
 
+// away returns the hosts that were silent at about the time of their order, or have been so for some time since.
+func (e *exclusionReview) away() *roaring.Bitmap {
+	reporting, silent := e.State.ExcludedUntil(api.Node_EXCLUSION_ENDS_AFTER_ABSENCE).Clone(), &e.presence.silent
+	if e.inherited == nil {
+		e.inherited, e.silentBefore = reporting, silent.hosts
+	}
+	e.reporting.update(e.Now(), reporting)
+	away := roaring.And(reporting, roaring.Or(silent.hosts, e.silentBefore)) // A host may be back before the first look after its order.
+	e.silentBefore = silent.hosts
+	away.AndNot(e.reporting.joinedBy(away, e.Now()-orderMayPrecedeSilenceBy))
+	if away.Or(silent.joinedBy(reporting, e.Now()-minAbsence)); !e.HadTimeForReports() {
+		away.AndNot(e.inherited)
+	}
+	return away
+}
+
 // back returns the hosts that have been away, and now run a healthy program and hold the assigned build for each of their services.
-// Until then a rollout could only wait for them.
+// Until then a rollout could only wait for them. Machines that share one identity take turns on its connection, and so seem to go and
+// return. Such a host is not back, and nor is one whose key has been revoked.
 func (e *exclusionReview) back() *roaring.Bitmap {
 	back := roaring.And(e.State.ExcludedUntil(api.Node_EXCLUSION_ENDS_ON_RETURN), e.Reports.Present())
+	if !back.IsEmpty() {
+		back.AndNot(e.Reports.Cloned())
+	}
 	for _, svc := range e.State.Services() {
 		if back.IsEmpty() {
 			break
@@ -70,6 +90,13 @@ func (e *exclusionReview) back() *roaring.Bitmap {
 					e.Reports.Hosts(svc.Name(), api.Fact_KIND_HEALTHY, share.Release.Id))
 				back.AndNot(roaring.AndNot(share.Followers(members), roaring.And(ready, healthy)))
 			}
+		}
+	}
+	e.returning.update(e.Now(), back)
+	back = e.returning.joinedBy(back, e.Now()-minReturn)
+	for _, host := range back.ToArray() {
+		if e.State.Revoked(e.State.Host(host).PublicKey) {
+			back.Remove(host)
 		}
 	}
 	return back

@@ -65,7 +65,7 @@ func TestAnExclusionEndsOnlyAfterAnAbsenceAndUnlessTheOrderSaysOtherwise(t *test
 		r.setDead(true, inRegionA)
 		r.runFor(d)
 		r.setDead(false, inRegionA)
-		r.runFor(time.Second)
+		r.runFor(2 * time.Second)
 		return len(r.excludedNames())
 	}
 	if n := goAwayFor(2 * time.Second); n != 20 {
@@ -73,6 +73,34 @@ func TestAnExclusionEndsOnlyAfterAnAbsenceAndUnlessTheOrderSaysOtherwise(t *test
 	}
 	if goAwayFor(time.Minute); !slices.Equal(r.excludedNames(), []string{"h1"}) {
 		t.Errorf("%v are excluded after a reboot", r.excludedNames())
+	}
+}
+
+func TestAnExclusionEndsThoughItsHostIsBackAtOnce(t *testing.T) {
+	for _, leaderAge := range []time.Duration{time.Second, time.Minute} {
+		for phase := range 4 {
+			r := settledRig(t, twoWaves())
+			r.elect()
+			r.hosts[0].dead = true
+			r.runFor(leaderAge + time.Duration(phase)*step)
+			r.Must(exclusionOf("name", "h1"))
+			r.hosts[0].dead = false
+			if r.runFor(3 * time.Second); r.excludedNames() != nil {
+				t.Errorf("it is still excluded, with a leader of %v, in phase %d", leaderAge, phase)
+			}
+		}
+	}
+}
+
+func TestAHostWhoseKeyIsRevokedIsNotBack(t *testing.T) {
+	r := settledRig(t, twoWaves())
+	r.hosts[0].dead = true
+	r.runFor(time.Second)
+	r.Must(exclusionOf("name", "h1"))
+	r.changeNode("h1", api.ChangeNodeRequest_ACTION_REVOKE)
+	r.hosts[0].dead = false // Its relay has yet to hang up on it.
+	if r.runFor(5 * time.Second); r.excludedNames() == nil {
+		t.Error("it counts again")
 	}
 }
 

@@ -213,7 +213,7 @@ func TestHostsThatTrickleBackDoNotHoldUpTheLastWave(t *testing.T) {
 		if v1.Ending.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
 			t.Fatalf("%s: the rollout waits for %s", name, r.waitingFor())
 		}
-		r.runFor(time.Second)
+		r.runFor(2 * time.Second)
 		v2 := r.ship("v2")
 		if r.ending(v2); v2.HostCount != 45 {
 			t.Errorf("%s: the next rollout counted %d hosts", name, v2.HostCount)

@@ -109,7 +109,10 @@ func TestASilentHostIsNamedAndCanBeExcluded(t *testing.T) {
 	b.orders("Exclude "+host.Name, "it is frozen")
 	b.sees("#progress", "100%", "of 2 hosts", "1 more excluded")
 	c.signal(syscall.SIGCONT, host)
-	b.orders("Include "+host.Name, "it is back")
+	b.sees("#progress", "100%", "of 3 hosts") // The exclusion ends by itself.
+	c.Do(t, "hosts", "exclude", host.Name, "--until-included", "--reason", "in repair")
+	b.sees("#progress", "of 2 hosts", "1 more excluded")
+	b.orders("Include "+host.Name, "it is mended")
 	b.sees("#progress", "100%", "of 3 hosts")
 
 	t.Log("other searches")
