@@ -32,12 +32,12 @@ func (w *world) cacheServer() string {
 }
 
 // sharingBuilder returns a builder that gives each service a user, and has a shared cache.
-func (w *world) sharingBuilder(data, server, password string) *builder {
+func (w *world) sharingBuilder(data, server, key string) *builder {
 	if os.Geteuid() != 0 {
 		w.t.Skip("needs root")
 	}
 	login := filepath.Join(w.t.TempDir(), "login")
-	os.WriteFile(login, []byte("builders:"+strings.Repeat(password, 16)+"\n"), 0o600)
+	os.WriteFile(login, []byte("builders:secret\n"+strings.Repeat(key, 16)+"\n"), 0o600)
 	os.Chmod(filepath.Dir(data), 0o755)
 	b := w.builder(Config{DataDir: data, BuildUser: "nobody", Cache: server, CacheLoginFile: login})
 	w.t.Cleanup(b.cache.close)
@@ -54,20 +54,20 @@ func TestCcacheCompilesNothingThatAnotherBuilderOfTheServiceHas(t *testing.T) {
 	commit := w.script(`CCACHE_STATSLOG=log ccache cc -c main.c; cc main.o; ./a.out || echo $? $(grep -qx cache_miss log && echo compiled) > out`)
 	server, data := w.cacheServer(), ""
 	for _, step := range []struct {
-		what, service, password string
-		sameFolder, without     bool
-		want                    string
+		what, service, key  string
+		sameFolder, without bool
+		want                string
 	}{
-		{what: "the first builder", service: "web", password: "a", want: "42 compiled"},
-		{what: "another service", service: "mail", password: "a", want: "42 compiled"},
-		{what: "a second builder", service: "web", password: "a", want: "42"},
-		{what: "a job without the cache", service: "web", password: "a", sameFolder: true, without: true, want: "42 compiled"},
-		{what: "another password", service: "web", password: "b", sameFolder: true, want: "42 compiled"},
+		{what: "the first builder", service: "web", key: "a", want: "42 compiled"},
+		{what: "another service", service: "mail", key: "a", want: "42 compiled"},
+		{what: "a second builder", service: "web", key: "a", want: "42"},
+		{what: "a job without the cache", service: "web", key: "a", sameFolder: true, without: true, want: "42 compiled"},
+		{what: "another key", service: "web", key: "b", sameFolder: true, want: "42 compiled"},
 	} {
 		if !step.sameFolder {
 			data = t.TempDir()
 		}
-		b := w.sharingBuilder(data, server, step.password)
+		b := w.sharingBuilder(data, server, step.key)
 		w.service.Name = step.service
 		result, err := b.runClaim(t.Context(), &api.ClaimCommitResponse{Service: w.service, Commit: &api.Commit{Id: commit}, WithoutSharedCache: step.without})
 		if got := w.builds[result.GetBuild()]; got != step.want {

@@ -100,7 +100,7 @@ class Fleet:
         (folder / "files").chmod(0o777)  # The workers of nginx may be another user.
         (folder / "users").write_text(f"builders:{{PLAIN}}{password}\n")
         (folder / "login").touch(0o600)
-        (folder / "login").write_text(f"builders:{password}\n")
+        (folder / "login").write_text(f"builders:{password}\n{secrets.token_hex(16)}\n")
         with socket.create_server(("127.0.0.1", 0)) as free:
             address = f"127.0.0.1:{free.getsockname()[1]}"
         server = (Path(__file__).resolve().parents[2] / "examples/build-cache/nginx.conf").read_text()
@@ -174,6 +174,7 @@ class Fleet:
 
 @contextmanager
 def running_fleet(options: argparse.Namespace) -> Iterator[Fleet]:
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))  # The fleet would otherwise run on.
     with ExitStack() as cleanup:
         folder = Path(tempfile.mkdtemp(prefix="bench", dir=options.dir)).resolve()
         folder.chmod(0o755)

@@ -22,7 +22,7 @@ const pauseAfterFailure = 15 * time.Second
 
 // Config says which server a Gateway uses.
 type Config struct {
-	// Address is the server's URL, and Login is USER:PASSWORD.
+	// Address is the server's URL, and Login has two lines: its USER:PASSWORD, and the key with which builders sign entries.
 	Address, Login string
 	// Dir is a folder for entries on their way, which have no names there.
 	Dir string
@@ -80,7 +80,7 @@ func (g *Gateway) Admit(service string) (url string, revoke func()) {
 	return "http://" + g.listener.Addr().String() + "/" + secret, func() { g.tenants.Delete(secret) }
 }
 
-// Generation names the entries that builders accept, which are others after a change of the password.
+// Generation names the entries that builders accept, which are others after a change of the key.
 func (g *Gateway) Generation() string {
 	return fmt.Sprintf("%.8x", g.remote.mac("generation", key{}).Sum(nil))
 }

@@ -25,8 +25,7 @@ const (
 	// patience is how long the server may go without taking or giving a byte.
 	patience      = 3 * time.Second
 	maxEntryBytes = 16 << 30
-	// minPassword is long because the password is also the key of the signatures.
-	minPassword = 16
+	minKeyLength  = 16
 )
 
 var (
@@ -40,6 +39,7 @@ var (
 type remote struct {
 	address        *url.URL
 	user, password string
+	signingKey     string // It never leaves the builder, so the server cannot forge an entry.
 	client         *http.Client
 	patience       time.Duration
 }
@@ -55,19 +55,20 @@ func newRemote(address, login string) (*remote, error) {
 	case parsed.User != nil:
 		return nil, errors.New("the address has a login, which builds could read: put it in the login's file")
 	}
-	user, password, _ := strings.Cut(login, ":")
-	if len(password) < minPassword {
-		return nil, fmt.Errorf("the login must be USER:PASSWORD, with a random password of at least %d characters", minPassword)
+	login, signingKey, _ := strings.Cut(login, "\n")
+	user, password, named := strings.Cut(strings.TrimSpace(login), ":")
+	if signingKey = strings.TrimSpace(signingKey); !named || len(signingKey) < minKeyLength || signingKey == password {
+		return nil, fmt.Errorf("the login's file must have the server's USER:PASSWORD, and on a second line another random key of at least %d characters", minKeyLength)
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost, transport.DisableCompression = 64, true
 	noRedirects := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &remote{parsed, user, password, &http.Client{Transport: transport, CheckRedirect: noRedirects}, patience}, nil
+	return &remote{parsed, user, password, signingKey, &http.Client{Transport: transport, CheckRedirect: noRedirects}, patience}, nil
 }
 
 // mac returns a keyed hash that differs for each purpose and key.
 func (r *remote) mac(purpose string, k key) hash.Hash {
-	mac := hmac.New(sha256.New, []byte(r.password))
+	mac := hmac.New(sha256.New, []byte(r.signingKey))
 	fmt.Fprintf(mac, "%q %q %q\n", purpose, k.service, k.path)
 	return mac
 }

@@ -15,7 +15,7 @@ import (
 	"time"
 )
 
-const login = "builders:0123456789abcdef"
+const login = "builders:password\n0123456789abcdef"
 
 // A fileServer asks nobody for a login.
 type fileServer struct{ files sync.Map }
@@ -130,7 +130,8 @@ func TestBuildsGoOnWithoutAServerThatFailsOrHangs(t *testing.T) {
 func TestBadSettingsAreRefused(t *testing.T) {
 	for _, cfg := range []Config{
 		{Address: "cache.example.com", Login: login}, {Address: "http://a:b@cache.example.com", Login: login},
-		{Address: "http://cache.example.com", Login: "builders:short"},
+		{Address: "http://cache.example.com", Login: "builders:password\nshort"},
+		{Address: "http://cache.example.com", Login: "builders:0123456789abcdef\n0123456789abcdef"},
 	} {
 		if _, err := Open(cfg); err == nil {
 			t.Errorf("%v is accepted", cfg)
