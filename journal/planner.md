@@ -45,7 +45,8 @@ Those then return at the head, so they became the tail: one took 3,632 s, and se
 | The train knows when a round that only builds will end, and how long rollouts really take | `clustered`, seed 1 | 1,128 | 1,034 |
 | A tree that waits for a round does not cover the commits before the suspect | `corvane-day` cut to 330 commits and 18 hosts, seed 1 | 1,125 | 1,048 |
 | Probes have a near base and turns of their own at the stores, and there are no interim bases | The same | 1,119 | 1,098 |
-| Trees get a fifth of the builders, and not an eighth. A third gains nothing more | `no-bad`, seed 1 | 735 | 704 |
+| Trees get a seventh of the builders, and the head is built after a lull. A fifth gave 706, but took `rough` to 1.72 builds for each commit | `no-bad`, seed 1 | 735 | 717 |
+| A suspect's probe goes on. A suspicion from the line had ended when an earlier commit was left out, and the probe began again | `clustered`, seed 1 | 1,334 | 1,035 |
 | A tree that fails beside a built parent has its round at once, and a round that conflicts is planned again | One commit in five needs another, and git misses 30% of those | 4,380 | 1,130 |
 
 These were taken at different steps of the work, on one seed each, and one second can decide which train a tree catches. So differences under 100 s say little.
@@ -70,23 +71,23 @@ A later culprit is still not named while an earlier one is held. It may only nee
 
 ## Figures
 
-The slowest 1%, in simulated seconds, while the planner was tuned. The fleets were cut to 12 to 20 hosts and nothing died, unless a row says so. [Performance](../docs/PERFORMANCE.md) has the figures to quote.
+The slowest 1%, in simulated seconds, while the planner was tuned. The fleets were cut to 12 to 20 hosts and nothing died, unless a row says so. [Rough days](rough-days.md) has the whole days, on new seeds.
 
 | Day | Seeds | p99 | Builds begun for each commit |
 |---|---|--:|--:|
-| `rough`, with its whole fleet | 2 | 1,145 | 1.59 |
+| `rough`, with its whole fleet and its deaths, on seeds that were not used for tuning | 31, 32, 33 | 1,197, 1,124, 1,145 | 1.60, 1.63, 1.65 |
 | `rough-services` | 1 | 1,362 | 1.82, of which 1.47 were finished |
 | `base` | 1 | 1,073 | 1.40 |
-| `clustered` | 1, 2 | 1,034, 1,037 | 1.41, 1.33 |
+| `clustered` | 1, 2, 3 | 1,035, 1,037, 1,066 | 1.37, 1.35, 1.36 |
 | `bad-3` | 1 | 1,090 | 1.59 |
 | `builders-20` | 1, 11, 12 | 1,234, 1,248, 1,239 | 0.9 |
 | `corvane-day`, cut to 330 commits, with the deaths of its leader and its store | 2, 3 | 1,045, 1,032 | |
-| `no-bad` | 1 | 706, and 698 with version 0.4.0 on other seeds | 1.35 |
-| `bad-day` | 1, 2 | 51, 65. Without the planner they were 63, 66 | 1.37, 1.35 |
+| `no-bad` | 1 | 717, and 698 with version 0.4.0 on other seeds | 1.32 |
+| `bad-day` | 1 to 6 | 44 to 65. Without the planner they were 47 to 66 | 1.29 to 1.41 |
 | 200 commits, where every tree with a flaky commit fails its first build | 1 | 1,542 | 1.74 |
 | 200 commits, with six groups of canaries | 1 | 1,691 | 1.12 |
 
-`no-bad` pays 40 s for the second bake, and wins most of that back with more trees.
+`no-bad` pays 40 s for the second bake, and wins half of that back with more trees.
 
 ## What is left
 

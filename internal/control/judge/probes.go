@@ -72,13 +72,15 @@ func (w *walk) readProbes() {
 		return
 	}
 	for _, e := range w.line {
+		// A suspicion that rests on a tree of the line ends if an earlier commit is left out, so a suspect's probe goes on.
+		mayHaveProbe := !e.Out && !e.OnTrial || e.Out && e.Suspect()
 		switch {
 		case !e.Waits:
 		case e.InOrder || e.MayHaveLiveChange || e.Stopped || e.Seq > w.ShippedSeq+MaxProbeReach:
 			return
 		case e.Probe != nil:
 			w.readProbe(e)
-		case !e.Out && !e.OnTrial && e.AwaitsRevert == "" && len(e.Reverts) == 0 && listed(w.Unproven.ByRun, e.Commit):
+		case mayHaveProbe && e.AwaitsRevert == "" && len(e.Reverts) == 0 && listed(w.Unproven.ByRun, e.Commit):
 			e.NeedsProbe = !slices.ContainsFunc(w.ProbeNeeds(e.Commit), w.mustStayOutOfProbes)
 			e.probePending = e.NeedsProbe
 		}
