@@ -198,3 +198,13 @@ func TestWebhooksTellOfPins(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAPinWaitsForThePermitsOfItsHostsFormerGroup(t *testing.T) {
+	l := New(t, 4, nil)
+	shipped(l, "v1")
+	order := pinOrder("h4")
+	order.At, order.Service = l.Stamp(), ServiceName
+	if revoked := l.Revokes(order); !slices.Contains(revoked, fleet.Scope{Release: l.Svc().Stable().Id}) {
+		t.Errorf("it revokes only %v", revoked)
+	}
+}
