@@ -111,6 +111,9 @@ func (t *Train) departFromQueue(svc *state.Service) rollout.Decision {
 	if len(waiting) == 0 {
 		return rollout.Decision{}
 	}
+	if what := svc.WaitForHotfix(); what != "" {
+		return rollout.Decision{Wait: rollout.Wait{What: what, NeedsFix: svc.PendingHotfix() == nil}}
+	}
 	incident := t.Canaries.heldByIncident(svc)
 	headWasTried := svc.Latest().GetToSeq() == newestOf(waiting).Seq
 	if t.Canaries.onlyLaterStageFails() && !headWasTried {
