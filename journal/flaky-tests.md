@@ -111,3 +111,14 @@ The second run, at 270e3827, failed only `TestChaosWithEverythingMixed`, in two 
 | `script.TestTheChecksNeitherHideAFailureNorMakeOne` | The product. A `<(...)` could fail after its reader had been judged. It is now waited for. |
 | `mutation.TestEveryPromiseHasABugThatStillApplies` | The fix of HO87 changed a line that a planted bug replaces. |
 | `agent.TestEachAgentWaitsForTheFormerFoldersProgramToSave`, with the race detector | Since OP31 and OP33 an agent lists the run folders many times as it starts, and leaves three links there. Earlier tests had left 18,000 links and 2,300 folders on that machine, and the agent was still listing them after 30 s. Links are now passed over without a system call. That package then took 35 s, and not 458, but most of the leftovers had been removed too, so the change's own share is not known. Links are still never removed before a reboot. |
+
+## After the run at 7587f6eb
+
+| What failed | Cause |
+|---|---|
+| `new-version`, once in CI | The product and the scenario: [the stores had deleted the backup's build](the-backups-build-was-deleted.md). |
+| The regression script CN107, once | The product: [an excluded host's silence was forgotten](bugs/CN107-included-host-not-ignored.md#a-second-form). |
+| `new-version` and `new-version-one-by-one`, after endings gained `all_count` | The check. The command line of 0.4.0 cannot show a newer field, so an ending seemed to change. Such fields are now listed in one place, and a finding names the fields that differ. |
+| `shared-files`, after builds got an overlay | The product. A build could no longer make a hard link from its home into its tree. |
+
+The last two were found by playing the checks from outside on four cores, packed as in CI, while the product was being changed.
