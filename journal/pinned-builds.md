@@ -9,9 +9,9 @@ if it came whole. The invariants are in `cache/pins.go`, and the mechanism is pa
 
 ## Why frozen builds were slow on fresh bytes
 
-They held a fresh build twice, in their tmpfs and in the page cache of the durable copy, and took all the first at once. So each host touched twice the memory. On a virtual machine a page that has never been used,
+This is inferred, since the frozen builds were not profiled again. They held a fresh build twice, in their tmpfs and in the page cache of the durable copy, and took all the first at once. So each host touched twice the memory. On a virtual machine a page that has never been used,
 or has been handed back, must be fetched from the machine's host. The first run of 0.4.0 on a new machine shows that cost without any huge page: `fast-relink` took 20.0 s and 7.1 CPU s/GB on an agent.
-So the cause is the amount of new memory, and not the size of its pages. A pinned fresh build is held once, in the page cache, as before.
+So the likely cause is the amount of new memory, and not the size of its pages. A pinned fresh build is held once, in the page cache, as before.
 
 ## Proving that nobody has written
 
@@ -39,13 +39,50 @@ A user may have 128 inotify instances by default, and an agent takes one. With m
 | tmpfs, small pages, `pwrite` (as before; its writers spin on one lock) | 1.96, 1.80 | 0.64, 0.63 |
 | Small pages, mapped and populated | 1.06, 1.00 | 0.40, 0.43 |
 | Small pages used again, mapped (one run) | 0.79 | 0.32 |
-| **`MADV_COLLAPSE` for each 2 MiB, in `/dev/shm`** | 0.53, 0.48 | 0.20, 0.22 |
+| **`MADV_COLLAPSE` in `/dev/shm`,** here for each 2 MiB | 0.53, 0.48 | 0.20, 0.22 |
 | A mount of its own with `huge=within_size` | 0.28, 0.30 | 0.08, 0.09 |
 | **Huge pages used again** | 0.20, 0.18 | 0.05, 0.10 |
 | Mapping and locking what was written: small tmpfs pages; ext4; huge pages | 0.14 to 0.24; 0.03; 0.01 | |
 
 A mount would be quicker for a host's first three relinks, but outlives a killed agent. After those, each build takes the pages of one that has been removed.
 A write lease proves that no process still has that file, which is what reuse lacked in the first attempt.
+
+*Wrong guess:* that the table's CPU times told all. With one `MADV_COLLAPSE` for each 2 MiB, a host took 4.4 s for a relink of 4 GB while it kept only 1.4 cores busy, probably because each call waits for a job on every core.
+Now one call takes 32 MiB, and two goroutines go ahead of the writers. Patching 1 GB in `BenchmarkRelink` went from 1.18, 0.92 and 0.80 s to 0.33, 0.32 and 0.31 s, in turn on four cores of a very busy machine. Verifying it for a start takes 2 ms.
+
+**Allocating ahead of need was built, and dropped.** It gave each service a spare file once it had a large build. That helps only until the first build is removed, and a host that gets only fresh builds pays for memory that it never uses.
+On a machine that was short of processors, single runs of `fast-relink` took 9.8 and 11.6 s with it and 7.1 s without, and `fast-links` 25.5 and 14.1 s with it. Those runs are too noisy to show more than that it gained nothing.
+
+**Pinning only relinks** would leave the second reading on fresh builds, where a pin costs 0.03 CPU s/GB on ext4 and no second copy. It was not timed in a fleet, and neither were small pages.
+
+## In turn with 0.4.0
+
+32 cores of an otherwise idle AMD EPYC with data in `/dev/shm` and memory that had been touched once. The seeds were 7001 to 7003.
+
+| | 0.4.0 | Pinned, at first |
+|---|--:|--:|
+| `fast-relink`: `seconds` | 5.88, 6.05, 5.94 | 7.75, 7.60, 8.03 |
+| `cpu_s_per_gb` | 5.09, 5.21, 5.08 | 3.89, 3.68, 3.78 |
+| An agent's; a store's, medians | 3.19; 3.89 | 1.57; 4.42 |
+| `fast-links`: `staged_s` | 8.72, 9.03, 9.46 | 10.96, 10.58, 11.22 |
+| `cpu_s_per_gb` | 7.76, 7.83, 7.83 | 6.38, 6.44, 6.37 |
+| An agent's; a store's, medians | 4.95; 6.60 | 3.25; 7.39 |
+
+**It was cheaper, and slower.** One cause was the collapsing above. The other was not about bytes: hosts began only when the first store had the whole build, 1.5 to 2.4 s late.
+`ship` has long ordered its rollout after its upload. The lab's shipper ordered first, which 0.4.0 still accepted and its successor does not, so 0.4.0's figures flatter it.
+Now the goal has hosts fetch a build of 64 MiB or more from the moment that `ship` registers it (`track/shipment.go`). No rollout exists until the order, so a `ship` that dies still holds nothing up.
+
+The first store has a relink after 1.5 s, from 3.4, since it writes only deltas. A store's CPU time within the step rose. Perhaps that is because it now gets to assemble and index the build before the step ends, which was not checked.
+
+Other results, on busy cores:
+
+- `heavy-day`, cut to 70 MB, 50 commits and four hosts, wrote 0.32 copies for each of 22 switches. About 0.14 is a checkpoint and two mirrors. At 10 GB on eight cores a chain has only five links, which by arithmetic gives over 0.5.
+  Replaying links without hashing them, as the frozen builds did, would double that length. It was not brought over, and neither was the rule that keeps a canary from displacing the stores' deltas.
+- After both mends, in turn with 0.4.0 on four cores: `nine-regions`, cut to 18 hosts and 130 MB, staged in 12.07 and 11.80 s against 12.15 and 11.82. `many-files`, cut to a quarter,
+  took 2.48 and 2.50 s for its first step against 3.01 and 3.37, and 2.10 and 2.11 s for its second against 2.03 and 2.30.
+- A reboot with 200 MB on four cores took 0.07, 0.31 and 1.07 s at 0, 1 and 8 links. That is 2.2 CPU s/GB for each link, where the limit on chains assumes 2.
+- An agent of 0.4.0 took over a program that ran from a chain of seven links in memory, restarted it, and fetched the next build.
+- A fifth of an agent's time in a host's first relink is its base's mirror.
 
 ## Room
 
