@@ -140,9 +140,10 @@ func newestOf(waiting judge.Line) *judge.Entry {
 }
 
 // behindItsBranch says so if an operator has shipped a build that lacks the newest commit. The train must not undo that.
+// A hotfix is on top of what has shipped.
 func behindItsBranch(svc *state.Service) rollout.Wait {
 	head := svc.Line().Head()
-	if head == nil || head.ShippedIn == "" || svc.Stable() == nil || svc.ContentsOf(svc.Stable()).Has(head.Commit) {
+	if head == nil || head.ShippedIn == "" || svc.Stable() == nil || svc.ActiveHotfix() != nil || svc.ContentsOf(svc.Stable()).Has(head.Commit) {
 		return rollout.Wait{}
 	}
 	return rollout.Waitf("a new commit: the stable build, of rollout %s, lacks commit %s", svc.Stable().Rollout, fleet.Short(head.Id))
