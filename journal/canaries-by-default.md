@@ -29,11 +29,16 @@ first election, and the first script for the key met that refusal.
 The leader counts the merges of the last half hour, and takes the median times of builds and runs. A service's *load* is the number of its commits that are merged during one build, or one run.
 Builders and canaries are too few below the load, and 1.5 times the load is advised. That factor comes from a model of the planner, which needed it to stay near its floor.
 
-| Day (simulated, two seeds) | Places for each unit of load | Slowest 1%, s | `doctor` |
-|---|--:|--:|---|
-| 40 builders, 24 groups | 1.5 and 2.1 | about 1,100 | is silent |
-| 10 builders | 0.4 | 1,474 and 1,480 | asks for 39 |
-| 6 groups | 0.5 | 1,543 and 1,894 | asks for 19 |
+| Day (simulated) | Places for each unit of load | Slowest 1%, s |
+|---|--:|--:|
+| 40 builders, 24 groups | 1.5, and 1.3 to 2.1 | 1,020 to 1,300 |
+| 10 builders | 0.4 | 1,474 and 1,480 |
+| 6 groups | 0.3 to 0.5 | 1,543 and 1,894 |
+| `rough` with the 10 s bake of `init`, and 10 groups | 1.3 to 1.7 | 1,804 and 1,850 |
+| The same with 20 groups | 2.6 to 3.3 | 1,048 |
 
-So it warns before the promise is broken, which is the point. Three things keep it quiet where it would be noise. Builds of under a minute are left out, since a search by halves is then quick.
+The ranges are for runs of two bakes and of one. The fourth row was a wrong guess twice over. `init` first gave 10%, which is ten groups of a fleet of 200, and now gives 20%.
+And `doctor` is silent there, although the promise is missed by a little. The load counts one run for each commit, and nothing for the rounds of bad ones. The rule should count those, and does not yet.
+
+Three things keep it quiet where it would be noise. Builds of under a minute are left out, since a search by halves is then quick.
 Commits that arrive in one push count once. And a service with less than one merge in a build's time is not told to have canaries.

@@ -65,3 +65,51 @@ What remains is the product's own work for each command, and the hosts' reports.
   As it is, no service profits from another's revert. The hazards of a shared branch are left to the scripts.
 - **Builds that were stopped count as builds.** The table gives those that finished too.
 - **The simulator still shows only the latest fault of a tree,** unless one stops the build. A real program would show the earliest to strike.
+
+## With the planner
+
+The same command, on the same seeds, to which nothing was tuned. The planner was still changing, so there are two columns. The second adds the commit "Let a suspect's probe go on, and give
+trees fewer builders". Cells list the seeds 101, 102 and 103, and a dash is a run that was not made.
+
+| Day | 0.4.0, worst | Target | Before that commit | With it | Builds for each commit |
+|---|--:|--:|--:|--:|--:|
+| `days/rough` | 5,251 | 1,500 | 1,461; 1,121; 1,251 | 1,292; 1,204; **2,748** | 1.64 to 1.86 |
+| `corvane-rough-hour` | | | 1,312; 1,503; 1,263 | | 1.69 to 1.72 |
+| `days/rough-steady` | 4,742 | 1,300 | 1,048; 1,040; - | | 1.6 |
+| `days/rough-services` | 3,639 | 1,500 | **1,812**; -; - | | 2.0 |
+| `slow-builds` | 1,679 | 1,000 | **1,020**; -; - | | 1.4 |
+| `days/base` | 1,595 | | 1,020; 1,018; - | | 1.5 |
+| `days/clustered` | 2,911 | 1,200 | 1,021; -; - | -; 1,025; 1,053 | 1.5 |
+| `days/bad-3` | 3,226 | 1,200 | 1,036; -; - | -; 1,034; 1,044 | 1.6 |
+| `days/builders-20` | 2,338 | 1,400 | 1,249; -; - | -; 1,215; **1,483** | 0.9 |
+| `days/no-bad` | 698 | no slower | 698; -; - | | 1.4 |
+| `bad-day` | 52 | no slower | **55**; -; - | | 1.4 |
+
+In none of these runs was a sound commit held, reverted or overtaken, and no counted host ran a bad build. Only `rough-services` reverted any culprit, 5 of 26.
+
+The 2,748 s came from five bad commits among 16. The round of the first, 207, was stopped after 18 s, and it went back into the line. So the controls of the next two rounds had its fault, and it was
+12 minutes until its own next round. Three seeds are evidently too few to bound the worst case of a cluster.
+
+A run of `rough` takes about four minutes and 1 to 2 GB. Three of `corvane-rough-hour` at once took 19 minutes on busy cores, and 6 GB. In `rough-services` the checker takes five minutes more, which has not been looked into.
+
+## Against real processes
+
+`rough-hour-small.yaml` was played once on four busy cores, with the seed 101, `deadline_s: 90` and `revert_after_s: 60`.
+
+| Seconds from merge to healthy | Real | Simulated |
+|---|--:|--:|
+| Median | 75.6 | 72.3 |
+| Mean | 81.4 | 77.2 |
+| Slowest 1% | 126.0 | 106.9 |
+| Builds | 220 | 200 |
+
+Both held the same four commits. Most commits agree within 4 s. The last twenty or so took 17 to 28 s longer in the real run, which is about two rollouts, and the cause was not found. So the simulator is
+within 5% in the median, and 15.2% low in the slowest 1%, just outside the 15% that was aimed for. It was not corrected on the strength of one run.
+
+That run was not ok, for two reasons. The checker allows a commit two thirds of the deadline, which at 90 s is under the floor, so the file now has 270. And minutes after the last sound commit had shipped, the computer ran out of
+memory and stalled, so that requests failed. `rough-hour-tenth.yaml`, with the whole fleet and all 600 commits, was stopped after 13 minutes on 32 cores, and left no figures.
+
+## Other kinds of day
+
+The planner was also played on 20 kinds of day that it had not been tuned to, most with 200 commits. [Its entry](planner.md#what-is-left) has what still misses. One more thing showed in `rough-hour-small`: a held commit
+whose fix was live waited through three rounds with other held commits, before it was tried with the fix alone.

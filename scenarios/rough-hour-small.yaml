@@ -1,5 +1,5 @@
-# days/rough.yaml for real processes on four cores: a tenth of its times, and a quarter of its builders and of its rate of commits. It takes about
-# eleven minutes. Fleetwave's own timeouts do not shrink, so compare a run with the simulator's of this same file.
+# days/rough.yaml for real processes on four cores: a tenth of its times, and a quarter of its builders and of its rate of commits. It takes up to
+# twenty minutes. Fleetwave's own timeouts do not shrink, so compare a run with the simulator's of this same file.
 name: rough-hour-small
 seed: 1
 fleet:
@@ -24,8 +24,7 @@ services:
     ignore_silent_s: 10
     waves_percent: [10, 100]
     bake_s: 4
-    deadline_s: 90
-    revert_after_s: 60
+    deadline_s: 270
     rollback_deadline_s: 60
 steps:
   - commits:

@@ -35,8 +35,8 @@ rollout:
   waves: [10, 100]     # cumulative percentages of the hosts
   bake: 10s            # how long each wave must stay healthy
   # With a source, these hosts try each commit first, so that a bad one delays the others by minutes and not until its fix.
-  # They serve clients, and are out of the count. `fleetwave doctor` says when they are too few.
-  canary: {share: 10%}
+  # They serve clients, are out of the count, and number 128 at most. `fleetwave doctor` says when they are too few.
+  canary: {share: 20%}
   # Hosts that have been silent for this long leave the count, so that a rack in repair stops no rollout.
   ignore_silent: {after: 1m, max: 10%}
   # deadline: 45m      # a rollout that has not succeeded by then is rolled back
