@@ -145,3 +145,13 @@ To beat the floor instead, `git read-tree -m -u` was tried, and took twice as lo
 The next thing to try is to start the network while git works.
 
 **The old base misses its target of 1.5 in two runs of three.** It costs about a second more than an ordinary edit, and the cause was not found. Before, it depended on which path the job happened to get.
+
+## A day of libgit2
+
+`test/bench/replay.py` merged the 34 commits of libgit2's busiest recent day, up to 3611bf5cc, on average 5.8 s apart, with two commits that do not compile among them. The build was CMake, Ninja and ccache, and
+nothing was tuned for it. One builder with two jobs shared four cores with the fleet and with tests, **on a busy machine, once**. So the times are only a rough guide.
+
+From being seen to being live, sound commits took 41 s at the median, 55 s at the 90th percentile and 60 s at most. Both bad commits were held, and no other. The last build had the same hash as a clean one made without ccache.
+A warm build took 9 to 15 s, and up to 40 s beside others.
+
+Six runs on an idle machine, three of them of the version before, gave no figure. The script waited for the reverts, which come only after ten minutes, and ran into its limit. It no longer does. That comparison is still to be made.

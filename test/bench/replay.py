@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Merges the last commits of a real repository again, at a steady rate, and prints how long each took to be healthy on a local fleet.
 
-Bad commits are mixed in, each with a file that does not compile. Nobody mends them, so Fleetwave must find and revert them.
-At the end the head is built once more in an empty folder. The exit code is 1 if the hosts had other files, or a sound commit was reverted.
+Bad commits are mixed in, each with a file that does not compile. Nobody mends them, so Fleetwave must find them, and ship around them.
+At the end the head is built once more in an empty folder. The exit code is 1 if the hosts had other files, or if any but the bad commits were held.
 """
 
 from __future__ import annotations
@@ -18,7 +18,7 @@ import sys
 import time
 from pathlib import Path
 
-from local_fleet import Desk, Fleet, add_options, git, running_fleet, wall_time
+from local_fleet import SERVICE, Desk, Fleet, add_options, git, running_fleet, wall_time
 
 SUM_OF_FILES = "find -L . -type f | LC_ALL=C sort | xargs sha256sum | sha256sum"
 
@@ -70,13 +70,10 @@ def replay(fleet: Fleet, options: argparse.Namespace) -> bool:
         if real in followed_by_bad:
             bad.add(branch.merge(real, options.bad_file.replace("%", str(len(bad)))))
     fleet.await_commit(last, lambda record: record.get("shipped"), may_fail=True)
-    for commit in bad:
-        fleet.await_commit(commit, lambda record: record.get("reverted_by"), may_fail=True)
-    tip = git(fleet.origin, "rev-parse", "main")
-    fleet.await_commit(tip, lambda record: record.get("shipped"), may_fail=True)
     records = fleet.commits(1000)
     builds = [int(result["took_ms"]) / 1000 for record in records.values() for result in record.get("results", [])]
-    reverted = {commit for record in records.values() for commit in record.get("reverts", [])}
+    held = {commit for commit, record in records.items() if record.get("hold") or record.get("reverted_by")}
+    live = json.loads(fleet.command("status", SERVICE, "--json"))["services"][0]
     figures = {
         "commits": len(later),
         "bad": len(bad),
@@ -87,12 +84,12 @@ def replay(fleet: Fleet, options: argparse.Namespace) -> bool:
     }
     print(json.dumps(figures), flush=True)
     desk = Desk(fleet)
-    desk.build(tip, options.build)
+    desk.build(live.get("stable_built_from") or last, options.build)
     right = fleet.answers() == {" ".join(desk.run(f"cd {shlex.quote(options.output)}; {SUM_OF_FILES}").stdout.split())}
     print("the last build is right" if right else "WRONG: the last build differs from a clean one")
-    if reverted - bad:
-        print(f"WRONG: sound commits were reverted: {reverted - bad}")
-    return right and reverted <= bad
+    if held != bad:
+        print(f"WRONG: {held} were held, and {bad} are bad")
+    return right and held == bad
 
 
 def main() -> int:
