@@ -77,6 +77,7 @@ The slowest 1%, in simulated seconds, while the planner was tuned. The fleets we
 |---|---|--:|--:|
 | `rough`, with its whole fleet and its deaths, on seeds that were not used for tuning | 31, 32, 33 | 1,197, 1,124, 1,145 | 1.60, 1.63, 1.65 |
 | `rough-services` | 1 | 1,362 | 1.82, of which 1.47 were finished |
+| The same with its whole fleet and its deaths, on a new seed | 21 | **1,518** | 1.90, of which 1.56 were finished |
 | `base` | 1 | 1,073 | 1.40 |
 | `clustered` | 1, 2, 3 | 1,035, 1,037, 1,066 | 1.37, 1.35, 1.36 |
 | `bad-3` | 1 | 1,090 | 1.59 |
@@ -94,6 +95,7 @@ The slowest 1%, in simulated seconds, while the planner was tuned. The fleets we
 - Commits that fail only together are found one after another, by a search of the line. Three such pairs in 200 commits cost over 2,000 s.
 - A culprit that only waves show is named, and not held. A hold needs a lost round, and rounds are made on canaries.
 - A held commit that has been fixed may wait long for the round that frees it, since its rounds with other held commits go first.
+- A sound commit that has shared a probe with a bad one is out of the line for a round, which costs the commits behind it a build. That is the tail of `rough-services`.
 - Three outages within 15 minutes still cost about 2,100 s.
 - With very few builders and many faults, as in [knownbugs/M3](../test/knownbugs/M3), the rounds alone fill the builders.
 - A plan costs no more beyond 400 waiting commits, and is made at most once for each change, claim or second. But the judge still walks every waiting commit for each command.
