@@ -61,12 +61,13 @@ func (br *Branch) probeEvidence(c *api.Commit) (e judge.Evidence, stands bool) {
 		explained := br.pastIncidentExplains(api.Incident_KIND_BUILDS, r.Ended.FleetMs-r.TookMs, r.Ended.FleetMs)
 		return judge.Evidence{Status: judge.BuildFailed, BuildFailures: []*api.BuildResult{r}}, !explained
 	}
+	isGone := len(br.Build(c.Probe.Build).GetStores()) == 0 || br.Barred(c.Probe.Build) != nil
 	switch e.Canaries = br.standing(c.Probe.Build, br.nextDigest); {
-	case len(e.Canaries.Failures) > 1 || len(e.Canaries.Failures) == 1 && !br.failedAmongMany(e.Canaries.Failures[0]):
+	case len(e.Canaries.Failures) > 1 || len(e.Canaries.Failures) == 1 && (isGone || !br.failedAmongMany(e.Canaries.Failures[0])):
 		e.Status = judge.Failed
 	case e.Canaries.PassedIn():
 		e.Status = judge.Passed
-	case len(br.Build(c.Probe.Build).GetStores()) == 0 || br.Barred(c.Probe.Build) != nil:
+	case isGone:
 		return judge.Evidence{}, false
 	default:
 		e.Status = judge.Untried
@@ -126,7 +127,8 @@ func (br *Branch) manyProbesFailToBuild(c *api.Commit, sinceMs int64) bool {
 	return failed >= manyFailures
 }
 
-// failedAmongMany reports whether many other probes have failed on canaries within half a bake of one. Such a probe runs once more.
+// failedAmongMany reports whether many other probes have failed on canaries within half a bake of one. Such a probe runs once more,
+// unless its build has been given up meanwhile.
 func (br *Branch) failedAmongMany(failure *api.CanaryRun) bool {
 	others, within := 0, br.Spec.Policy.GetBakeMs()/2
 	for _, run := range slices.Backward(br.CanaryRuns) {
