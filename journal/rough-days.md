@@ -77,6 +77,7 @@ trees fewer builders". Cells list the seeds 101, 102 and 103, and a dash is a ru
 | `corvane-rough-hour` | | | 1,312; 1,503; 1,263 | | 1.69 to 1.72 |
 | `days/rough-steady` | 4,742 | 1,300 | 1,048; 1,040; - | | 1.6 |
 | `days/rough-services` | 3,639 | 1,500 | **1,812**; -; - | | 2.0 |
+| `corvane-day` | 2,009 | 1,100 | | 1,033; -; - | 1.4 |
 | `slow-builds` | 1,679 | 1,000 | **1,020**; -; - | | 1.4 |
 | `days/base` | 1,595 | | 1,020; 1,018; - | | 1.5 |
 | `days/clustered` | 2,911 | 1,200 | 1,021; -; - | -; 1,025; 1,053 | 1.5 |
