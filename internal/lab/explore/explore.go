@@ -60,9 +60,7 @@ func Run(seed uint64, mix Mix, trace io.Writer) Report {
 	w := newRun(seed, stormPace, trace)
 	w.drawFeatures(seed, mix)
 	w.note("the features are %v", w.has)
-	if w.populate(w.drawService()); w.has[Hotfixes] {
-		w.prepareHotfixes(0.1)
-	}
+	w.populate(w.drawService())
 
 	w.storm(stormLength, func() {})
 	if w.has[LostHosts] {
