@@ -88,7 +88,7 @@ trees fewer builders". Cells list the seeds 101, 102 and 103, and a dash is a ru
 
 In none of these runs was a sound commit held, reverted or overtaken, and no counted host ran a bad build. Only `rough-services` reverted any culprit, 5 of 26.
 
-The 2,748 s came from five bad commits among 16. The round of the first, 207, was stopped after 18 s, and it went back into the line. So the controls of the next two rounds had its fault, and it was
+The 2,748 s came from five bad commits among 16. The round of the first, 207, was stopped after 18 s, and it went back into the line. So the controls of the next two rounds had its fault, and it was With that mended, the three seeds gave 1,292, 1,204 and 1,241 s, and no sound commit took over 1,320 s. The seed 103 is no longer a new one.
 12 minutes until its own next round. Three seeds are evidently too few to bound the worst case of a cluster.
 
 A run of `rough` takes about four minutes and 1 to 2 GB. Three of `corvane-rough-hour` at once took 19 minutes on busy cores, and 6 GB. In `rough-services` the checker takes five minutes more, which has not been looked into.
