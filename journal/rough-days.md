@@ -90,6 +90,8 @@ In none of these runs was a sound commit held, reverted or overtaken, and no cou
 
 The 2,748 s came from five bad commits among 16. The round of the first, 207, was stopped after 18 s, and it went back into the line. So the controls of the next two rounds had its fault, and it was With that mended, the three seeds gave 1,292, 1,204 and 1,241 s, and no sound commit took over 1,320 s. The seed 103 is no longer a new one.
 12 minutes until its own next round. Three seeds are evidently too few to bound the worst case of a cluster.
+The cause was mended by "Let a probe's failure stand if it cannot be run again". That made 103 a seed that had been tuned to, so four new ones were played, 104 to 107. They gave
+1,218, 1,184, 1,167 and **1,268** s, with no sound commit over 1,279 s and 1.58 to 1.67 builds for each commit.
 
 A run of `rough` takes about four minutes and 1 to 2 GB. Three of `corvane-rough-hour` at once took 19 minutes on busy cores, and 6 GB. In `rough-services` the checker takes five minutes more, which has not been looked into.
 
