@@ -74,6 +74,20 @@ Now the goal has hosts fetch a build of 64 MiB or more from the moment that `shi
 
 The first store has a relink after 1.5 s, from 3.4, since it writes only deltas. A store's CPU time within the step rose. Perhaps that is because it now gets to assemble and index the build before the step ends, which was not checked.
 
+With both mended, the same comparison was made again, with the seeds 7002 to 7004 after one run to warm up:
+
+| | 0.4.0 | Pinned |
+|---|--:|--:|
+| `fast-relink`: `seconds` | 6.19, 6.26, 6.15 | 4.14, 4.30, 4.09 |
+| `cpu_s_per_gb` | 5.19, 5.18, 5.21 | 3.41, 3.41, 3.41 |
+| An agent's; a store's; the shipper's, medians | 3.24; 3.95; 3.11 | 1.63; 3.37; 3.41 |
+| `fast-links`: `staged_s` | 8.99, 9.24, 9.10 | 8.88, 8.77, 8.32 |
+| `cpu_s_per_gb` | 8.04, 7.98, 8.03 | 6.28, 6.30, 6.21 |
+| An agent's; a store's; the shipper's, medians | 5.10; 6.64; 3.11 | 3.22; 6.91; 3.29 |
+
+So a relink takes 0.67 of the time and 0.66 of the processor time, where half was wanted. Fresh bytes take 1.37 floors, where 1.2 was wanted. The shipper has become 6 to 10% dearer, and nobody has looked why.
+In the run that warmed up, on memory that had never been touched, `fast-relink` took 20.0 s with 0.4.0. The pinned version came second, so its 4.2 s says nothing about such memory.
+
 Other results, on busy cores:
 
 - `heavy-day`, cut to 70 MB, 50 commits and four hosts, wrote 0.32 copies for each of 22 switches. About 0.14 is a checkpoint and two mirrors. At 10 GB on eight cores a chain has only five links, which by arithmetic gives over 0.5.

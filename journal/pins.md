@@ -37,3 +37,12 @@ the same against what operators were told, through restores. Neither draws pins 
 
 The first 40 storms found one fault. A verdict in a later stage can leave an earlier one with no release at all, and the pins there were dropped. They now wait for
 the next success.
+
+## What a second model found
+
+It used `pin` on real processes, with stages, canaries, secrets, rollbacks and a leader's death, and no host ran the wrong release. These messages are wrong or unclear, and are not mended:
+
+- A repeat of a pin with its `--key`, after `unpin`, says "Pinned the hosts below", and none are pinned.
+- Pins and exclusions together can leave no host to count. `ship` then advises enrolling some, where `include` or `unpin` would do.
+- `history` calls pinned hosts excluded. A pin by label leaves a canary out without saying so.
+- `hosts include` with a label counts hosts that were never excluded.

@@ -258,7 +258,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "never-back", Promise: "P6", What: "an exclusion does not end when its host is back",
-		Edits: []Edit{{"internal/control/rollout/exclusions.go", "back := e.back()", "back := roaring.New()"}},
+		Edits: []Edit{{"internal/control/rollout/exclusions.go", "e.away(), e.back()", "e.away(), roaring.New()"}},
 		Check: withLostHosts,
 	},
 	{
