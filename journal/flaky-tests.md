@@ -122,3 +122,8 @@ The second run, at 270e3827, failed only `TestChaosWithEverythingMixed`, in two 
 | `shared-files`, after builds got an overlay | The product. A build could no longer make a hard link from its home into its tree. |
 
 The last two were found by playing the checks from outside on four cores, packed as in CI, while the product was being changed.
+
+## A status code in a commit's id
+
+The script `forge-statuses` waits until `status` no longer shows the forge's 502. In one run the stable commit was f2015022ce26, which has those digits, so the wait
+never ended, although the warning had gone. The script now looks for 502 as a whole word.

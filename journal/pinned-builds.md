@@ -88,6 +88,9 @@ With both mended, the same comparison was made again, with the seeds 7002 to 700
 So a relink takes 0.67 of the time and 0.66 of the processor time, where half was wanted. Fresh bytes take 1.37 floors, where 1.2 was wanted. The shipper has become 6 to 10% dearer, and nobody has looked why.
 In the run that warmed up, on memory that had never been touched, `fast-relink` took 20.0 s with 0.4.0. The pinned version came second, so its 4.2 s says nothing about such memory.
 
+`nine-regions` was timed in the same way. It staged in 19.33, 19.48 and 19.60 s against 19.00, 18.88 and 18.72, which is **3% slower**. The whole ship took 20.1 s against 20.0, and 11.0 CPU s/GB against 13.9.
+An earlier attempt had too short a time limit. It gave one whole pair, staged in 22.15 s against 21.11, and after two timeouts its last run was killed, for a reason that was not found.
+
 Other results, on busy cores:
 
 - `heavy-day`, cut to 70 MB, 50 commits and four hosts, wrote 0.32 copies for each of 22 switches. About 0.14 is a checkpoint and two mirrors. At 10 GB on eight cores a chain has only five links, which by arithmetic gives over 0.5.
