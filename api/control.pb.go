@@ -201,7 +201,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55, 0}
+	return file_control_proto_rawDescGZIP(), []int{58, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -257,7 +257,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67, 0}
+	return file_control_proto_rawDescGZIP(), []int{70, 0}
 }
 
 type Done struct {
@@ -1330,9 +1330,13 @@ type GetServiceResponse struct {
 	// While the branch is no plain fast-forward from head: the latest tips that builders have seen in its place, oldest first.
 	WaitingTips []string `protobuf:"bytes,8600,rep,name=waiting_tips,json=waitingTips,proto3" json:"waiting_tips,omitempty"`
 	// The one of those that an operator has accepted, until builders have followed it.
-	AcceptedTip   string `protobuf:"bytes,8601,opt,name=accepted_tip,json=acceptedTip,proto3" json:"accepted_tip,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AcceptedTip string `protobuf:"bytes,8601,opt,name=accepted_tip,json=acceptedTip,proto3" json:"accepted_tip,omitempty"`
+	// The newest hotfix is last. Before it are those that a rollback could return to.
+	Hotfixes []*Hotfix `protobuf:"bytes,9800,rep,name=hotfixes,proto3" json:"hotfixes,omitempty"`
+	// Set while builders are to build a hotfix or, if it has a build, to look for its change on the branch.
+	HotfixForBuilders *Hotfix `protobuf:"bytes,9801,opt,name=hotfix_for_builders,json=hotfixForBuilders,proto3" json:"hotfix_for_builders,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetServiceResponse) Reset() {
@@ -1524,6 +1528,20 @@ func (x *GetServiceResponse) GetAcceptedTip() string {
 		return x.AcceptedTip
 	}
 	return ""
+}
+
+func (x *GetServiceResponse) GetHotfixes() []*Hotfix {
+	if x != nil {
+		return x.Hotfixes
+	}
+	return nil
+}
+
+func (x *GetServiceResponse) GetHotfixForBuilders() *Hotfix {
+	if x != nil {
+		return x.HotfixForBuilders
+	}
+	return nil
 }
 
 type BarredBuild struct {
@@ -4013,6 +4031,360 @@ func (x *UnpinRequest) GetPin() string {
 	return ""
 }
 
+type HotfixRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	// A branch or a tag of the service's repository, which is on top of the commit that hosts run.
+	Ref    string `protobuf:"bytes,3,opt,name=ref,proto3" json:"ref,omitempty"`
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Instead of a ref: call off the hotfix that has yet to ship, or else let commits replace the one that has.
+	End bool `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
+	// If set, the order to end one is refused unless it has this id.
+	Hotfix        string `protobuf:"bytes,6,opt,name=hotfix,proto3" json:"hotfix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotfixRequest) Reset() {
+	*x = HotfixRequest{}
+	mi := &file_control_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotfixRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotfixRequest) ProtoMessage() {}
+
+func (x *HotfixRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotfixRequest.ProtoReflect.Descriptor instead.
+func (*HotfixRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *HotfixRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *HotfixRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *HotfixRequest) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+func (x *HotfixRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *HotfixRequest) GetEnd() bool {
+	if x != nil {
+		return x.End
+	}
+	return false
+}
+
+func (x *HotfixRequest) GetHotfix() string {
+	if x != nil {
+		return x.Hotfix
+	}
+	return ""
+}
+
+// A ref that is shipped ahead of the branch.
+type Hotfix struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 12 hexadecimal digits of the SHA-256 of its order's key.
+	Id      string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Ref     string `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	By      string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
+	Reason  string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Ordered *Stamp `protobuf:"bytes,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	// The stable build at that time, the commit that this was built from, and the newest of the branch's that it has.
+	// The commits are empty for a build that was made by hand.
+	OnBuild string `protobuf:"bytes,6,opt,name=on_build,json=onBuild,proto3" json:"on_build,omitempty"`
+	OnTopOf string `protobuf:"bytes,7,opt,name=on_top_of,json=onTopOf,proto3" json:"on_top_of,omitempty"`
+	Live    string `protobuf:"bytes,8,opt,name=live,proto3" json:"live,omitempty"`
+	// What the ref pointed to, once a builder has looked. The fix is the change that leads there from another commit.
+	Commit string `protobuf:"bytes,9,opt,name=commit,proto3" json:"commit,omitempty"`
+	From   string `protobuf:"bytes,10,opt,name=from,proto3" json:"from,omitempty"`
+	Build  string `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
+	// One of these two is set once it has started, or cannot.
+	Rollout string `protobuf:"bytes,12,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Failure string `protobuf:"bytes,13,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The commits that have brought its change to the branch, oldest first.
+	Carriers []string `protobuf:"bytes,14,rep,name=carriers,proto3" json:"carriers,omitempty"`
+	// For builders: this commit has reverted a carrier, so only later ones count.
+	SearchAfter   string `protobuf:"bytes,15,opt,name=search_after,json=searchAfter,proto3" json:"search_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hotfix) Reset() {
+	*x = Hotfix{}
+	mi := &file_control_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hotfix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hotfix) ProtoMessage() {}
+
+func (x *Hotfix) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hotfix.ProtoReflect.Descriptor instead.
+func (*Hotfix) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *Hotfix) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Hotfix) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+func (x *Hotfix) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Hotfix) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Hotfix) GetOrdered() *Stamp {
+	if x != nil {
+		return x.Ordered
+	}
+	return nil
+}
+
+func (x *Hotfix) GetOnBuild() string {
+	if x != nil {
+		return x.OnBuild
+	}
+	return ""
+}
+
+func (x *Hotfix) GetOnTopOf() string {
+	if x != nil {
+		return x.OnTopOf
+	}
+	return ""
+}
+
+func (x *Hotfix) GetLive() string {
+	if x != nil {
+		return x.Live
+	}
+	return ""
+}
+
+func (x *Hotfix) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *Hotfix) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Hotfix) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *Hotfix) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *Hotfix) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *Hotfix) GetCarriers() []string {
+	if x != nil {
+		return x.Carriers
+	}
+	return nil
+}
+
+func (x *Hotfix) GetSearchAfter() string {
+	if x != nil {
+		return x.SearchAfter
+	}
+	return ""
+}
+
+type HotfixReport struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Hotfix  string                 `protobuf:"bytes,2,opt,name=hotfix,proto3" json:"hotfix,omitempty"`
+	// First the ref's commit, where its change begins, and the newest commit of the branch that it has.
+	Commit string `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	From   string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	Base   string `protobuf:"bytes,5,opt,name=base,proto3" json:"base,omitempty"`
+	// Then that commit again, with its build. Or at any time why it has none.
+	Build   string `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
+	Failure string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Later, the commits that bring its change to the branch, oldest first.
+	Carriers      []string `protobuf:"bytes,8,rep,name=carriers,proto3" json:"carriers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotfixReport) Reset() {
+	*x = HotfixReport{}
+	mi := &file_control_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotfixReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotfixReport) ProtoMessage() {}
+
+func (x *HotfixReport) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotfixReport.ProtoReflect.Descriptor instead.
+func (*HotfixReport) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *HotfixReport) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *HotfixReport) GetHotfix() string {
+	if x != nil {
+		return x.Hotfix
+	}
+	return ""
+}
+
+func (x *HotfixReport) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *HotfixReport) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *HotfixReport) GetBase() string {
+	if x != nil {
+		return x.Base
+	}
+	return ""
+}
+
+func (x *HotfixReport) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *HotfixReport) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *HotfixReport) GetCarriers() []string {
+	if x != nil {
+		return x.Carriers
+	}
+	return nil
+}
+
 type RebuildRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -4024,7 +4396,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4036,7 +4408,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4049,7 +4421,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RebuildRequest) GetKey() string {
@@ -4089,7 +4461,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4101,7 +4473,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +4486,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -4173,7 +4545,7 @@ type CommitTimes struct {
 
 func (x *CommitTimes) Reset() {
 	*x = CommitTimes{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4185,7 +4557,7 @@ func (x *CommitTimes) String() string {
 func (*CommitTimes) ProtoMessage() {}
 
 func (x *CommitTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4198,7 +4570,7 @@ func (x *CommitTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTimes.ProtoReflect.Descriptor instead.
 func (*CommitTimes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CommitTimes) GetQueueMs() int64 {
@@ -4248,7 +4620,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4260,7 +4632,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4273,7 +4645,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -4301,7 +4673,7 @@ type ListCanaryRunsRequest struct {
 
 func (x *ListCanaryRunsRequest) Reset() {
 	*x = ListCanaryRunsRequest{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4313,7 +4685,7 @@ func (x *ListCanaryRunsRequest) String() string {
 func (*ListCanaryRunsRequest) ProtoMessage() {}
 
 func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4326,7 +4698,7 @@ func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListCanaryRunsRequest) GetService() string {
@@ -4353,7 +4725,7 @@ type ListCanaryRunsResponse struct {
 
 func (x *ListCanaryRunsResponse) Reset() {
 	*x = ListCanaryRunsResponse{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4365,7 +4737,7 @@ func (x *ListCanaryRunsResponse) String() string {
 func (*ListCanaryRunsResponse) ProtoMessage() {}
 
 func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4378,7 +4750,7 @@ func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListCanaryRunsResponse) GetRuns() []*CanaryRun {
@@ -4408,7 +4780,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4420,7 +4792,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4433,7 +4805,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -4503,7 +4875,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4515,7 +4887,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4528,7 +4900,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -4560,7 +4932,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4944,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4585,7 +4957,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -4652,7 +5024,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4664,7 +5036,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4677,7 +5049,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *HostService) GetService() string {
@@ -4771,7 +5143,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +5155,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4796,7 +5168,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -4871,7 +5243,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4883,7 +5255,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4896,7 +5268,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -4930,7 +5302,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4942,7 +5314,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4955,7 +5327,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -5031,7 +5403,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5043,7 +5415,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5056,7 +5428,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -5082,7 +5454,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5094,7 +5466,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5107,7 +5479,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *FinishUpgradeRequest) GetKey() string {
@@ -5127,7 +5499,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5139,7 +5511,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5152,7 +5524,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -5180,7 +5552,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5192,7 +5564,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5205,7 +5577,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -5235,7 +5607,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5247,7 +5619,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5260,7 +5632,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -5297,7 +5669,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5309,7 +5681,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5322,7 +5694,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -5361,7 +5733,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5373,7 +5745,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5386,7 +5758,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 type DescribeResponse struct {
@@ -5441,7 +5813,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5453,7 +5825,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5466,7 +5838,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -5667,7 +6039,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5679,7 +6051,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5692,7 +6064,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -5714,7 +6086,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5726,7 +6098,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5739,7 +6111,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -5772,7 +6144,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5784,7 +6156,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5797,7 +6169,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -5819,7 +6191,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5831,7 +6203,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5844,7 +6216,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *HandOverRequest) GetKey() string {
@@ -5876,7 +6248,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5888,7 +6260,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5901,7 +6273,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 type BackupPart struct {
@@ -5919,7 +6291,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5931,7 +6303,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5944,7 +6316,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -5986,7 +6358,7 @@ type SetRecoveryKeyRequest struct {
 
 func (x *SetRecoveryKeyRequest) Reset() {
 	*x = SetRecoveryKeyRequest{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5998,7 +6370,7 @@ func (x *SetRecoveryKeyRequest) String() string {
 func (*SetRecoveryKeyRequest) ProtoMessage() {}
 
 func (x *SetRecoveryKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6011,7 +6383,7 @@ func (x *SetRecoveryKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecoveryKeyRequest.ProtoReflect.Descriptor instead.
 func (*SetRecoveryKeyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *SetRecoveryKeyRequest) GetKey() string {
@@ -6048,7 +6420,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6060,7 +6432,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6073,7 +6445,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *KeepRequest) GetKey() string {
@@ -6135,7 +6507,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6147,7 +6519,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6160,7 +6532,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -6181,7 +6553,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6193,7 +6565,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6206,7 +6578,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -6241,7 +6613,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6253,7 +6625,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6266,7 +6638,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -6296,7 +6668,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6308,7 +6680,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6321,7 +6693,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -6428,15 +6800,18 @@ type ServiceStatus struct {
 	// If more hosts are silent or gone than a success can do without: the orders that would take them out of the count. There are 10 at most.
 	Absentees []*Absentees `protobuf:"bytes,9300,rep,name=absentees,proto3" json:"absentees,omitempty"`
 	// The hosts that are far behind the others in the running rollout.
-	Stragglers    []*Stragglers `protobuf:"bytes,9301,rep,name=stragglers,proto3" json:"stragglers,omitempty"`
-	Pins          []*PinStatus  `protobuf:"bytes,9800,rep,name=pins,proto3" json:"pins,omitempty"`
+	Stragglers []*Stragglers `protobuf:"bytes,9301,rep,name=stragglers,proto3" json:"stragglers,omitempty"`
+	Pins       []*PinStatus  `protobuf:"bytes,9800,rep,name=pins,proto3" json:"pins,omitempty"`
+	// Says how a hotfix stands that is being built, has just failed, or is on hosts. Unless it has failed, hotfix_id names it.
+	Hotfix        string `protobuf:"bytes,9801,opt,name=hotfix,proto3" json:"hotfix,omitempty"`
+	HotfixId      string `protobuf:"bytes,9802,opt,name=hotfix_id,json=hotfixId,proto3" json:"hotfix_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6448,7 +6823,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6461,7 +6836,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -6814,6 +7189,20 @@ func (x *ServiceStatus) GetPins() []*PinStatus {
 	return nil
 }
 
+func (x *ServiceStatus) GetHotfix() string {
+	if x != nil {
+		return x.Hotfix
+	}
+	return ""
+}
+
+func (x *ServiceStatus) GetHotfixId() string {
+	if x != nil {
+		return x.HotfixId
+	}
+	return ""
+}
+
 // Whether a service is up, whichever releases its hosts run. It is about the hosts that count, in every stage.
 type ServiceHealth struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -6840,7 +7229,7 @@ type ServiceHealth struct {
 
 func (x *ServiceHealth) Reset() {
 	*x = ServiceHealth{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6852,7 +7241,7 @@ func (x *ServiceHealth) String() string {
 func (*ServiceHealth) ProtoMessage() {}
 
 func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6865,7 +7254,7 @@ func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHealth.ProtoReflect.Descriptor instead.
 func (*ServiceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ServiceHealth) GetHosts() uint32 {
@@ -6952,7 +7341,7 @@ type KeptPrograms struct {
 
 func (x *KeptPrograms) Reset() {
 	*x = KeptPrograms{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6964,7 +7353,7 @@ func (x *KeptPrograms) String() string {
 func (*KeptPrograms) ProtoMessage() {}
 
 func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6977,7 +7366,7 @@ func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPrograms.ProtoReflect.Descriptor instead.
 func (*KeptPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *KeptPrograms) GetHosts() *SomeHosts {
@@ -7021,7 +7410,7 @@ type OldPrograms struct {
 
 func (x *OldPrograms) Reset() {
 	*x = OldPrograms{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7033,7 +7422,7 @@ func (x *OldPrograms) String() string {
 func (*OldPrograms) ProtoMessage() {}
 
 func (x *OldPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7046,7 +7435,7 @@ func (x *OldPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldPrograms.ProtoReflect.Descriptor instead.
 func (*OldPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *OldPrograms) GetKilled() *SomeHosts {
@@ -7102,7 +7491,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7114,7 +7503,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7127,7 +7516,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -7159,7 +7548,7 @@ type Absentees struct {
 
 func (x *Absentees) Reset() {
 	*x = Absentees{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7171,7 +7560,7 @@ func (x *Absentees) String() string {
 func (*Absentees) ProtoMessage() {}
 
 func (x *Absentees) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7184,7 +7573,7 @@ func (x *Absentees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absentees.ProtoReflect.Descriptor instead.
 func (*Absentees) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Absentees) GetSelector() *Selector {
@@ -7224,7 +7613,7 @@ type Stragglers struct {
 
 func (x *Stragglers) Reset() {
 	*x = Stragglers{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7236,7 +7625,7 @@ func (x *Stragglers) String() string {
 func (*Stragglers) ProtoMessage() {}
 
 func (x *Stragglers) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7249,7 +7638,7 @@ func (x *Stragglers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stragglers.ProtoReflect.Descriptor instead.
 func (*Stragglers) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Stragglers) GetHosts() *SomeHosts {
@@ -7304,7 +7693,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7316,7 +7705,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7329,7 +7718,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *StageStatus) GetName() string {
@@ -7425,7 +7814,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7437,7 +7826,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7450,7 +7839,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -7543,7 +7932,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7555,7 +7944,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7568,7 +7957,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -7618,7 +8007,7 @@ type Shortage struct {
 
 func (x *Shortage) Reset() {
 	*x = Shortage{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7630,7 +8019,7 @@ func (x *Shortage) String() string {
 func (*Shortage) ProtoMessage() {}
 
 func (x *Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7643,7 +8032,7 @@ func (x *Shortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
 func (*Shortage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Shortage) GetCommitsPerHour() uint32 {
@@ -7717,7 +8106,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7729,7 +8118,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7742,7 +8131,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -7789,7 +8178,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7801,7 +8190,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7814,7 +8203,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -7878,7 +8267,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7890,7 +8279,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7903,7 +8292,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -7944,7 +8333,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7956,7 +8345,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7969,7 +8358,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{92}
+	return file_control_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -8006,7 +8395,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8018,7 +8407,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8031,7 +8420,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{93}
+	return file_control_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Flow) GetBuild() string {
@@ -8103,7 +8492,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8115,7 +8504,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8128,7 +8517,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{94}
+	return file_control_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -8162,7 +8551,7 @@ type IntroduceRequest struct {
 
 func (x *IntroduceRequest) Reset() {
 	*x = IntroduceRequest{}
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8174,7 +8563,7 @@ func (x *IntroduceRequest) String() string {
 func (*IntroduceRequest) ProtoMessage() {}
 
 func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8187,7 +8576,7 @@ func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceRequest.ProtoReflect.Descriptor instead.
 func (*IntroduceRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{95}
+	return file_control_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *IntroduceRequest) GetCertificate() []byte {
@@ -8207,7 +8596,7 @@ type IntroduceResponse struct {
 
 func (x *IntroduceResponse) Reset() {
 	*x = IntroduceResponse{}
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8219,7 +8608,7 @@ func (x *IntroduceResponse) String() string {
 func (*IntroduceResponse) ProtoMessage() {}
 
 func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8232,7 +8621,7 @@ func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceResponse.ProtoReflect.Descriptor instead.
 func (*IntroduceResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{96}
+	return file_control_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *IntroduceResponse) GetOffRecord() []byte {
@@ -8252,7 +8641,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8264,7 +8653,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8277,7 +8666,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{97}
+	return file_control_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -8304,7 +8693,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8316,7 +8705,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8329,7 +8718,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{98}
+	return file_control_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -8375,7 +8764,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8387,7 +8776,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8400,7 +8789,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{99}
+	return file_control_proto_rawDescGZIP(), []int{102}
 }
 
 type GetRosterRequest struct {
@@ -8411,7 +8800,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8423,7 +8812,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8436,7 +8825,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{100}
+	return file_control_proto_rawDescGZIP(), []int{103}
 }
 
 type ObserveCommitsRequest struct {
@@ -8462,7 +8851,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8474,7 +8863,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8487,7 +8876,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{101}
+	return file_control_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -8573,7 +8962,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8585,7 +8974,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8598,7 +8987,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{102}
+	return file_control_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -8658,7 +9047,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[103]
+	mi := &file_control_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8670,7 +9059,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[103]
+	mi := &file_control_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8683,7 +9072,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{103}
+	return file_control_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *Setback) GetCommit() string {
@@ -8740,7 +9129,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[104]
+	mi := &file_control_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8752,7 +9141,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[104]
+	mi := &file_control_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8765,7 +9154,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{104}
+	return file_control_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -8851,7 +9240,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[105]
+	mi := &file_control_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8863,7 +9252,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[105]
+	mi := &file_control_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8876,7 +9265,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{105}
+	return file_control_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *Change) GetCommit() string {
@@ -8903,7 +9292,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[106]
+	mi := &file_control_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8915,7 +9304,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[106]
+	mi := &file_control_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8928,7 +9317,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{106}
+	return file_control_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -8970,7 +9359,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[107]
+	mi := &file_control_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8982,7 +9371,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[107]
+	mi := &file_control_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8995,7 +9384,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{107}
+	return file_control_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -9113,7 +9502,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[108]
+	mi := &file_control_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9125,7 +9514,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[108]
+	mi := &file_control_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9138,7 +9527,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{108}
+	return file_control_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -9217,7 +9606,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[109]
+	mi := &file_control_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9229,7 +9618,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[109]
+	mi := &file_control_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9242,7 +9631,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{109}
+	return file_control_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -9301,7 +9690,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[110]
+	mi := &file_control_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9313,7 +9702,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[110]
+	mi := &file_control_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9326,7 +9715,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{110}
+	return file_control_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -9380,7 +9769,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[111]
+	mi := &file_control_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9392,7 +9781,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[111]
+	mi := &file_control_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9405,7 +9794,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{111}
+	return file_control_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -9609,7 +9998,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\xdc\a\n" +
+	"withBranch\"\xd6\b\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -9635,7 +10024,9 @@ const file_control_proto_rawDesc = "" +
 	"\x13rolled_back_commits\x18\xce\x04 \x03(\tR\x11rolledBackCommits\x12,\n" +
 	"\x11branch_unreadable\x18\x802 \x01(\bR\x10branchUnreadable\x12\"\n" +
 	"\fwaiting_tips\x18\x98C \x03(\tR\vwaitingTips\x12\"\n" +
-	"\faccepted_tip\x18\x99C \x01(\tR\vacceptedTipB\x15\n" +
+	"\faccepted_tip\x18\x99C \x01(\tR\vacceptedTip\x121\n" +
+	"\bhotfixes\x18\xc8L \x03(\v2\x14.fleetwave.v1.HotfixR\bhotfixes\x12E\n" +
+	"\x13hotfix_for_builders\x18\xc9L \x01(\v2\x14.fleetwave.v1.HotfixR\x11hotfixForBuildersB\x15\n" +
 	"\x13_branch_read_ms_ago\"\x83\x01\n" +
 	"\vBarredBuild\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
@@ -9852,7 +10243,40 @@ const file_control_proto_rawDesc = "" +
 	"\x05hosts\x18\x03 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x10\n" +
 	"\x03all\x18\x05 \x01(\bR\x03all\x12\x10\n" +
-	"\x03pin\x18\x06 \x01(\tR\x03pin\"T\n" +
+	"\x03pin\x18\x06 \x01(\tR\x03pin\"\x8f\x01\n" +
+	"\rHotfixRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x10\n" +
+	"\x03ref\x18\x03 \x01(\tR\x03ref\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x10\n" +
+	"\x03end\x18\x05 \x01(\bR\x03end\x12\x16\n" +
+	"\x06hotfix\x18\x06 \x01(\tR\x06hotfix\"\x81\x03\n" +
+	"\x06Hotfix\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x0e\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12-\n" +
+	"\aordered\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\aordered\x12\x19\n" +
+	"\bon_build\x18\x06 \x01(\tR\aonBuild\x12\x1a\n" +
+	"\ton_top_of\x18\a \x01(\tR\aonTopOf\x12\x12\n" +
+	"\x04live\x18\b \x01(\tR\x04live\x12\x16\n" +
+	"\x06commit\x18\t \x01(\tR\x06commit\x12\x12\n" +
+	"\x04from\x18\n" +
+	" \x01(\tR\x04from\x12\x14\n" +
+	"\x05build\x18\v \x01(\tR\x05build\x12\x18\n" +
+	"\arollout\x18\f \x01(\tR\arollout\x12\x18\n" +
+	"\afailure\x18\r \x01(\tR\afailure\x12\x1a\n" +
+	"\bcarriers\x18\x0e \x03(\tR\bcarriers\x12!\n" +
+	"\fsearch_after\x18\x0f \x01(\tR\vsearchAfter\"\xcc\x01\n" +
+	"\fHotfixReport\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
+	"\x06hotfix\x18\x02 \x01(\tR\x06hotfix\x12\x16\n" +
+	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\tR\x04from\x12\x12\n" +
+	"\x04base\x18\x05 \x01(\tR\x04base\x12\x14\n" +
+	"\x05build\x18\x06 \x01(\tR\x05build\x12\x18\n" +
+	"\afailure\x18\a \x01(\tR\afailure\x12\x1a\n" +
+	"\bcarriers\x18\b \x03(\tR\bcarriers\"T\n" +
 	"\x0eRebuildRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -10074,7 +10498,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xea\x10\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xa1\x11\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -10135,7 +10559,9 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"stragglers\x18\xd5H \x03(\v2\x18.fleetwave.v1.StragglersR\n" +
 	"stragglers\x12,\n" +
-	"\x04pins\x18\xc8L \x03(\v2\x17.fleetwave.v1.PinStatusR\x04pins\"\xc9\x03\n" +
+	"\x04pins\x18\xc8L \x03(\v2\x17.fleetwave.v1.PinStatusR\x04pins\x12\x17\n" +
+	"\x06hotfix\x18\xc9L \x01(\tR\x06hotfix\x12\x1c\n" +
+	"\thotfix_id\x18\xcaL \x01(\tR\bhotfixId\"\xc9\x03\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -10386,7 +10812,7 @@ const file_control_proto_rawDesc = "" +
 	"\x16BOTTLENECK_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fBOTTLENECK_DISK\x10\x01\x12\x13\n" +
 	"\x0fBOTTLENECK_LINK\x10\x02\x12\x18\n" +
-	"\x14BOTTLENECK_PROCESSOR\x10\x032\xb8\x1c\n" +
+	"\x14BOTTLENECK_PROCESSOR\x10\x032\xf3\x1c\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -10421,7 +10847,8 @@ const file_control_proto_rawDesc = "" +
 	"FreeCommit\x12\x19.fleetwave.v1.CommitOrder\x1a\x12.fleetwave.v1.Done\x12:\n" +
 	"\tAcceptTip\x12\x19.fleetwave.v1.CommitOrder\x1a\x12.fleetwave.v1.Done\x123\n" +
 	"\x03Pin\x12\x18.fleetwave.v1.PinRequest\x1a\x12.fleetwave.v1.Done\x127\n" +
-	"\x05Unpin\x12\x1a.fleetwave.v1.UnpinRequest\x1a\x12.fleetwave.v1.Done\x12;\n" +
+	"\x05Unpin\x12\x1a.fleetwave.v1.UnpinRequest\x1a\x12.fleetwave.v1.Done\x129\n" +
+	"\x06Hotfix\x12\x1b.fleetwave.v1.HotfixRequest\x1a\x12.fleetwave.v1.Done\x12;\n" +
 	"\aPublish\x12\x1c.fleetwave.v1.PublishRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tListHosts\x12\x1e.fleetwave.v1.ListHostsRequest\x1a\x1f.fleetwave.v1.ListHostsResponse\x12A\n" +
 	"\n" +
@@ -10459,14 +10886,15 @@ const file_control_proto_rawDesc = "" +
 	"\tGetRoster\x12\x1e.fleetwave.v1.GetRosterRequest\x1a\x14.fleetwave.v1.Signed\x12U\n" +
 	"\fFetchSecrets\x12!.fleetwave.v1.FetchSecretsRequest\x1a\".fleetwave.v1.FetchSecretsResponse\x127\n" +
 	"\x05Leave\x12\x1a.fleetwave.v1.LeaveRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
-	"\tIntroduce\x12\x1e.fleetwave.v1.IntroduceRequest\x1a\x1f.fleetwave.v1.IntroduceResponse2\xd5\x03\n" +
+	"\tIntroduce\x12\x1e.fleetwave.v1.IntroduceRequest\x1a\x1f.fleetwave.v1.IntroduceResponse2\x95\x04\n" +
 	"\bBuilding\x12I\n" +
 	"\x0eObserveCommits\x12#.fleetwave.v1.ObserveCommitsRequest\x1a\x12.fleetwave.v1.Done\x12R\n" +
 	"\vClaimCommit\x12 .fleetwave.v1.ClaimCommitRequest\x1a!.fleetwave.v1.ClaimCommitResponse\x12R\n" +
 	"\vExtendClaim\x12 .fleetwave.v1.ExtendClaimRequest\x1a!.fleetwave.v1.ExtendClaimResponse\x12E\n" +
 	"\fFinishCommit\x12!.fleetwave.v1.FinishCommitRequest\x1a\x12.fleetwave.v1.Done\x12H\n" +
 	"\vClaimRevert\x12 .fleetwave.v1.ClaimRevertRequest\x1a\x17.fleetwave.v1.RevertJob\x12E\n" +
-	"\fFinishRevert\x12!.fleetwave.v1.FinishRevertRequest\x1a\x12.fleetwave.v1.DoneB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\fFinishRevert\x12!.fleetwave.v1.FinishRevertRequest\x1a\x12.fleetwave.v1.Done\x12>\n" +
+	"\fReportHotfix\x12\x1a.fleetwave.v1.HotfixReport\x1a\x12.fleetwave.v1.DoneB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -10481,7 +10909,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 124)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 127)
 var file_control_proto_goTypes = []any{
 	(Bottleneck)(0),                     // 0: fleetwave.v1.Bottleneck
 	(SteerRequest_Action)(0),            // 1: fleetwave.v1.SteerRequest.Action
@@ -10532,381 +10960,391 @@ var file_control_proto_goTypes = []any{
 	(*CommitOrder)(nil),                 // 46: fleetwave.v1.CommitOrder
 	(*PinRequest)(nil),                  // 47: fleetwave.v1.PinRequest
 	(*UnpinRequest)(nil),                // 48: fleetwave.v1.UnpinRequest
-	(*RebuildRequest)(nil),              // 49: fleetwave.v1.RebuildRequest
-	(*ListCommitsRequest)(nil),          // 50: fleetwave.v1.ListCommitsRequest
-	(*CommitTimes)(nil),                 // 51: fleetwave.v1.CommitTimes
-	(*ListCommitsResponse)(nil),         // 52: fleetwave.v1.ListCommitsResponse
-	(*ListCanaryRunsRequest)(nil),       // 53: fleetwave.v1.ListCanaryRunsRequest
-	(*ListCanaryRunsResponse)(nil),      // 54: fleetwave.v1.ListCanaryRunsResponse
-	(*ListHostsRequest)(nil),            // 55: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 56: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 57: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 58: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 59: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 60: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 61: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 62: fleetwave.v1.CreateTokenResponse
-	(*FinishUpgradeRequest)(nil),        // 63: fleetwave.v1.FinishUpgradeRequest
-	(*SetLimitsRequest)(nil),            // 64: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 65: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 66: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 67: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 68: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 69: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 70: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 71: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 72: fleetwave.v1.KeysRequest
-	(*HandOverRequest)(nil),             // 73: fleetwave.v1.HandOverRequest
-	(*BackupRequest)(nil),               // 74: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 75: fleetwave.v1.BackupPart
-	(*SetRecoveryKeyRequest)(nil),       // 76: fleetwave.v1.SetRecoveryKeyRequest
-	(*KeepRequest)(nil),                 // 77: fleetwave.v1.KeepRequest
-	(*RestoreResponse)(nil),             // 78: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 79: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 80: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 81: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 82: fleetwave.v1.ServiceStatus
-	(*ServiceHealth)(nil),               // 83: fleetwave.v1.ServiceHealth
-	(*KeptPrograms)(nil),                // 84: fleetwave.v1.KeptPrograms
-	(*OldPrograms)(nil),                 // 85: fleetwave.v1.OldPrograms
-	(*SomeHosts)(nil),                   // 86: fleetwave.v1.SomeHosts
-	(*Absentees)(nil),                   // 87: fleetwave.v1.Absentees
-	(*Stragglers)(nil),                  // 88: fleetwave.v1.Stragglers
-	(*StageStatus)(nil),                 // 89: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 90: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 91: fleetwave.v1.CanaryStatus
-	(*Shortage)(nil),                    // 92: fleetwave.v1.Shortage
-	(*OverdueHosts)(nil),                // 93: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 94: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 95: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 96: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 97: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 98: fleetwave.v1.EnrolRequest
-	(*IntroduceRequest)(nil),            // 99: fleetwave.v1.IntroduceRequest
-	(*IntroduceResponse)(nil),           // 100: fleetwave.v1.IntroduceResponse
-	(*RenewRequest)(nil),                // 101: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 102: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 103: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 104: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 105: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 106: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 107: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 108: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 109: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 110: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 111: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 112: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 113: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 114: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 115: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 116: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 117: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 118: fleetwave.v1.DescribeResponse.StoresBehindEntry
-	nil,                                 // 119: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 120: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 121: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 122: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 123: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 124: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 125: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 126: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 127: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 128: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 129: fleetwave.v1.Stamp
-	(*Release)(nil),                     // 130: fleetwave.v1.Release
-	(*Selector)(nil),                    // 131: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 132: fleetwave.v1.Stage
-	(*Tree)(nil),                        // 133: fleetwave.v1.Tree
-	(*Signed)(nil),                      // 134: fleetwave.v1.Signed
-	(*Node)(nil),                        // 135: fleetwave.v1.Node
-	(*Policy)(nil),                      // 136: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 137: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 138: fleetwave.v1.Commit
-	(CommitState_Reason)(0),             // 139: fleetwave.v1.CommitState.Reason
-	(*CanaryRun)(nil),                   // 140: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 141: fleetwave.v1.Role
-	(*Limits)(nil),                      // 142: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 143: fleetwave.v1.Incident
-	(*PinStatus)(nil),                   // 144: fleetwave.v1.PinStatus
-	(*Proposal)(nil),                    // 145: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 146: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 147: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 148: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 149: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 150: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 151: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 152: fleetwave.v1.ListProvidersResponse
+	(*HotfixRequest)(nil),               // 49: fleetwave.v1.HotfixRequest
+	(*Hotfix)(nil),                      // 50: fleetwave.v1.Hotfix
+	(*HotfixReport)(nil),                // 51: fleetwave.v1.HotfixReport
+	(*RebuildRequest)(nil),              // 52: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 53: fleetwave.v1.ListCommitsRequest
+	(*CommitTimes)(nil),                 // 54: fleetwave.v1.CommitTimes
+	(*ListCommitsResponse)(nil),         // 55: fleetwave.v1.ListCommitsResponse
+	(*ListCanaryRunsRequest)(nil),       // 56: fleetwave.v1.ListCanaryRunsRequest
+	(*ListCanaryRunsResponse)(nil),      // 57: fleetwave.v1.ListCanaryRunsResponse
+	(*ListHostsRequest)(nil),            // 58: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 59: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 60: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 61: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 62: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 63: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 64: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 65: fleetwave.v1.CreateTokenResponse
+	(*FinishUpgradeRequest)(nil),        // 66: fleetwave.v1.FinishUpgradeRequest
+	(*SetLimitsRequest)(nil),            // 67: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 68: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 69: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 70: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 71: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 72: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 73: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 74: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 75: fleetwave.v1.KeysRequest
+	(*HandOverRequest)(nil),             // 76: fleetwave.v1.HandOverRequest
+	(*BackupRequest)(nil),               // 77: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 78: fleetwave.v1.BackupPart
+	(*SetRecoveryKeyRequest)(nil),       // 79: fleetwave.v1.SetRecoveryKeyRequest
+	(*KeepRequest)(nil),                 // 80: fleetwave.v1.KeepRequest
+	(*RestoreResponse)(nil),             // 81: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 82: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 83: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 84: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 85: fleetwave.v1.ServiceStatus
+	(*ServiceHealth)(nil),               // 86: fleetwave.v1.ServiceHealth
+	(*KeptPrograms)(nil),                // 87: fleetwave.v1.KeptPrograms
+	(*OldPrograms)(nil),                 // 88: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 89: fleetwave.v1.SomeHosts
+	(*Absentees)(nil),                   // 90: fleetwave.v1.Absentees
+	(*Stragglers)(nil),                  // 91: fleetwave.v1.Stragglers
+	(*StageStatus)(nil),                 // 92: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 93: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 94: fleetwave.v1.CanaryStatus
+	(*Shortage)(nil),                    // 95: fleetwave.v1.Shortage
+	(*OverdueHosts)(nil),                // 96: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 97: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 98: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 99: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 100: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 101: fleetwave.v1.EnrolRequest
+	(*IntroduceRequest)(nil),            // 102: fleetwave.v1.IntroduceRequest
+	(*IntroduceResponse)(nil),           // 103: fleetwave.v1.IntroduceResponse
+	(*RenewRequest)(nil),                // 104: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 105: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 106: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 107: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 108: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 109: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 110: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 111: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 112: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 113: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 114: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 115: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 116: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 117: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 118: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 119: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 120: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 121: fleetwave.v1.DescribeResponse.StoresBehindEntry
+	nil,                                 // 122: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 123: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 124: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 125: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 126: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 127: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 128: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 129: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 130: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 131: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 132: fleetwave.v1.Stamp
+	(*Release)(nil),                     // 133: fleetwave.v1.Release
+	(*Selector)(nil),                    // 134: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 135: fleetwave.v1.Stage
+	(*Tree)(nil),                        // 136: fleetwave.v1.Tree
+	(*Signed)(nil),                      // 137: fleetwave.v1.Signed
+	(*Node)(nil),                        // 138: fleetwave.v1.Node
+	(*Policy)(nil),                      // 139: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 140: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 141: fleetwave.v1.Commit
+	(CommitState_Reason)(0),             // 142: fleetwave.v1.CommitState.Reason
+	(*CanaryRun)(nil),                   // 143: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 144: fleetwave.v1.Role
+	(*Limits)(nil),                      // 145: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 146: fleetwave.v1.Incident
+	(*PinStatus)(nil),                   // 147: fleetwave.v1.PinStatus
+	(*Proposal)(nil),                    // 148: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 149: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 150: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 151: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 152: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 153: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 154: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 155: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	128, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	131, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	22,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	22,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	129, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	132, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	11,  // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	116, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	128, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	119, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	131, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	21,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	22,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	89,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	92,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	20,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	109, // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
-	130, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	131, // 13: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	130, // 14: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	130, // 15: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	130, // 16: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	132, // 17: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
-	19,  // 18: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	133, // 19: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
-	134, // 20: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	135, // 21: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	136, // 22: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	137, // 23: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	38,  // 24: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
-	41,  // 25: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
-	39,  // 26: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
-	17,  // 27: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
-	40,  // 28: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	37,  // 29: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
-	1,   // 30: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	138, // 31: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	43,  // 32: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	138, // 33: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	44,  // 34: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	86,  // 35: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	86,  // 36: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	139, // 37: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
-	92,  // 38: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
-	131, // 39: fleetwave.v1.PinRequest.hosts:type_name -> fleetwave.v1.Selector
-	131, // 40: fleetwave.v1.UnpinRequest.hosts:type_name -> fleetwave.v1.Selector
-	138, // 41: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	51,  // 42: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	140, // 43: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	131, // 44: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	57,  // 45: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	135, // 46: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	58,  // 47: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	2,   // 48: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	117, // 49: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	131, // 50: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
-	141, // 51: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	131, // 52: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	142, // 53: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	67,  // 54: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	129, // 55: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	135, // 56: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	118, // 57: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	119, // 58: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	120, // 59: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	121, // 60: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	122, // 61: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	123, // 62: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	3,   // 63: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	135, // 64: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	134, // 65: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	82,  // 66: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	129, // 67: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	137, // 68: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	94,  // 69: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	95,  // 70: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	97,  // 71: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	22,  // 72: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	93,  // 73: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	91,  // 74: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	138, // 75: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	138, // 76: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	143, // 77: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	89,  // 78: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	83,  // 79: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	86,  // 80: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	86,  // 81: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	86,  // 82: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	86,  // 83: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	138, // 84: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	92,  // 85: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
-	87,  // 86: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
-	88,  // 87: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
-	144, // 88: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
-	86,  // 89: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	86,  // 90: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	86,  // 91: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	85,  // 92: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	84,  // 93: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	86,  // 94: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	86,  // 95: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	86,  // 96: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	86,  // 97: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	86,  // 98: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	86,  // 99: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	131, // 100: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
-	86,  // 101: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
-	0,   // 102: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
-	90,  // 103: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	129, // 104: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	140, // 105: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	94,  // 106: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	97,  // 107: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	96,  // 108: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	94,  // 109: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	0,   // 110: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
-	135, // 111: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	134, // 112: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	138, // 113: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	124, // 114: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	125, // 115: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	126, // 116: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	127, // 117: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	128, // 118: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	138, // 119: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	109, // 120: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	109, // 121: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	133, // 122: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	106, // 123: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	128, // 124: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	109, // 125: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	145, // 126: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	145, // 127: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	107, // 128: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	107, // 129: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	5,   // 130: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	17,  // 131: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	18,  // 132: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	23,  // 133: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	17,  // 134: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 135: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	9,   // 136: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	12,  // 137: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	14,  // 138: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	25,  // 139: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	28,  // 140: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
-	30,  // 141: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	31,  // 142: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	32,  // 143: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	33,  // 144: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	35,  // 145: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
-	38,  // 146: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	40,  // 147: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	41,  // 148: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	39,  // 149: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	42,  // 150: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	50,  // 151: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	53,  // 152: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	49,  // 153: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	46,  // 154: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 155: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 156: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
-	47,  // 157: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
-	48,  // 158: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
-	45,  // 159: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	55,  // 160: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	59,  // 161: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	61,  // 162: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	60,  // 163: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	146, // 164: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	147, // 165: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	64,  // 166: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	63,  // 167: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
-	65,  // 168: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	7,   // 169: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	71,  // 170: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	73,  // 171: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
-	74,  // 172: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	72,  // 173: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	72,  // 174: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	76,  // 175: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
-	68,  // 176: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	70,  // 177: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	75,  // 178: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	77,  // 179: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	79,  // 180: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	80,  // 181: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	80,  // 182: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	98,  // 183: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	148, // 184: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	149, // 185: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	101, // 186: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	104, // 187: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	15,  // 188: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	103, // 189: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	99,  // 190: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	105, // 191: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	106, // 192: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	113, // 193: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	115, // 194: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	110, // 195: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	112, // 196: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	6,   // 197: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	4,   // 198: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	19,  // 199: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	24,  // 200: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	4,   // 201: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	4,   // 202: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	10,  // 203: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	13,  // 204: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	4,   // 205: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	26,  // 206: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	29,  // 207: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
-	150, // 208: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	137, // 209: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	137, // 210: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	34,  // 211: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	36,  // 212: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	137, // 213: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	4,   // 214: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	137, // 215: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	137, // 216: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	43,  // 217: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	52,  // 218: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	54,  // 219: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	4,   // 220: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	4,   // 221: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	4,   // 222: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	4,   // 223: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	4,   // 224: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
-	4,   // 225: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
-	4,   // 226: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	56,  // 227: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	135, // 228: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	62,  // 229: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	4,   // 230: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	4,   // 231: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	151, // 232: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	4,   // 233: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	4,   // 234: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
-	66,  // 235: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	8,   // 236: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	4,   // 237: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	4,   // 238: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
-	75,  // 239: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	4,   // 240: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	4,   // 241: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	4,   // 242: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
-	69,  // 243: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	4,   // 244: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	78,  // 245: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	19,  // 246: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	4,   // 247: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	81,  // 248: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	81,  // 249: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	102, // 250: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	152, // 251: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	102, // 252: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	102, // 253: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	134, // 254: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	16,  // 255: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	4,   // 256: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	100, // 257: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	4,   // 258: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	108, // 259: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	114, // 260: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	4,   // 261: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	111, // 262: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	4,   // 263: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	197, // [197:264] is the sub-list for method output_type
-	130, // [130:197] is the sub-list for method input_type
-	130, // [130:130] is the sub-list for extension type_name
-	130, // [130:130] is the sub-list for extension extendee
-	0,   // [0:130] is the sub-list for field type_name
+	112, // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
+	133, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	50,  // 13: fleetwave.v1.GetServiceResponse.hotfixes:type_name -> fleetwave.v1.Hotfix
+	50,  // 14: fleetwave.v1.GetServiceResponse.hotfix_for_builders:type_name -> fleetwave.v1.Hotfix
+	134, // 15: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	133, // 16: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	133, // 17: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	133, // 18: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	135, // 19: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	19,  // 20: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	136, // 21: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
+	137, // 22: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	138, // 23: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	139, // 24: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	140, // 25: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	38,  // 26: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
+	41,  // 27: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
+	39,  // 28: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
+	17,  // 29: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
+	40,  // 30: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	37,  // 31: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
+	1,   // 32: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	141, // 33: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	43,  // 34: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	141, // 35: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	44,  // 36: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	89,  // 37: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	89,  // 38: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
+	142, // 39: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
+	95,  // 40: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
+	134, // 41: fleetwave.v1.PinRequest.hosts:type_name -> fleetwave.v1.Selector
+	134, // 42: fleetwave.v1.UnpinRequest.hosts:type_name -> fleetwave.v1.Selector
+	132, // 43: fleetwave.v1.Hotfix.ordered:type_name -> fleetwave.v1.Stamp
+	141, // 44: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	54,  // 45: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	143, // 46: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	134, // 47: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	60,  // 48: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	138, // 49: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	61,  // 50: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	2,   // 51: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	120, // 52: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	134, // 53: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
+	144, // 54: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	134, // 55: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	145, // 56: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	70,  // 57: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	132, // 58: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	138, // 59: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	121, // 60: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	122, // 61: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	123, // 62: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	124, // 63: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	125, // 64: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	126, // 65: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	3,   // 66: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	138, // 67: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	137, // 68: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	85,  // 69: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	132, // 70: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	140, // 71: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	97,  // 72: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	98,  // 73: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	100, // 74: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	22,  // 75: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	96,  // 76: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	94,  // 77: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	141, // 78: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	141, // 79: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	146, // 80: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	92,  // 81: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	86,  // 82: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	89,  // 83: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	89,  // 84: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	89,  // 85: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	89,  // 86: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	141, // 87: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	95,  // 88: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
+	90,  // 89: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
+	91,  // 90: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
+	147, // 91: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
+	89,  // 92: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	89,  // 93: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	89,  // 94: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	88,  // 95: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	87,  // 96: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	89,  // 97: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	89,  // 98: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	89,  // 99: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	89,  // 100: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	89,  // 101: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	89,  // 102: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	134, // 103: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
+	89,  // 104: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
+	0,   // 105: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
+	93,  // 106: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	132, // 107: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	143, // 108: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	97,  // 109: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	100, // 110: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	99,  // 111: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	97,  // 112: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	0,   // 113: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
+	138, // 114: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	137, // 115: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	141, // 116: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	127, // 117: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	128, // 118: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	129, // 119: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	130, // 120: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	131, // 121: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	141, // 122: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	112, // 123: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	112, // 124: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	136, // 125: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	109, // 126: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	131, // 127: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	112, // 128: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	148, // 129: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	148, // 130: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	110, // 131: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	110, // 132: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	5,   // 133: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	17,  // 134: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	18,  // 135: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	23,  // 136: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	17,  // 137: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 138: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	9,   // 139: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	12,  // 140: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	14,  // 141: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	25,  // 142: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	28,  // 143: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
+	30,  // 144: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	31,  // 145: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	32,  // 146: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	33,  // 147: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	35,  // 148: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
+	38,  // 149: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	40,  // 150: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	41,  // 151: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	39,  // 152: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	42,  // 153: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	53,  // 154: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	56,  // 155: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	52,  // 156: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	46,  // 157: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 158: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 159: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	47,  // 160: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
+	48,  // 161: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
+	49,  // 162: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
+	45,  // 163: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	58,  // 164: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	62,  // 165: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	64,  // 166: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	63,  // 167: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	149, // 168: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	150, // 169: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	67,  // 170: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	66,  // 171: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
+	68,  // 172: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	7,   // 173: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	74,  // 174: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	76,  // 175: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
+	77,  // 176: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	75,  // 177: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	75,  // 178: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	79,  // 179: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
+	71,  // 180: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	73,  // 181: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	78,  // 182: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	80,  // 183: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	82,  // 184: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	83,  // 185: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	83,  // 186: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	101, // 187: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	151, // 188: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	152, // 189: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	104, // 190: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	107, // 191: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	15,  // 192: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	106, // 193: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	102, // 194: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	108, // 195: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	109, // 196: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	116, // 197: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	118, // 198: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	113, // 199: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	115, // 200: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	51,  // 201: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
+	6,   // 202: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	4,   // 203: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	19,  // 204: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	24,  // 205: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	4,   // 206: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	4,   // 207: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	10,  // 208: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	13,  // 209: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	4,   // 210: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	26,  // 211: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	29,  // 212: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
+	153, // 213: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	140, // 214: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	140, // 215: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	34,  // 216: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	36,  // 217: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	140, // 218: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	4,   // 219: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	140, // 220: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	140, // 221: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	43,  // 222: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	55,  // 223: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	57,  // 224: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	4,   // 225: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	4,   // 226: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	4,   // 227: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	4,   // 228: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	4,   // 229: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
+	4,   // 230: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
+	4,   // 231: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
+	4,   // 232: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	59,  // 233: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	138, // 234: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	65,  // 235: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	4,   // 236: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	4,   // 237: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	154, // 238: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	4,   // 239: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	4,   // 240: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
+	69,  // 241: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	8,   // 242: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	4,   // 243: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	4,   // 244: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
+	78,  // 245: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	4,   // 246: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	4,   // 247: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	4,   // 248: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
+	72,  // 249: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	4,   // 250: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	81,  // 251: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	19,  // 252: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	4,   // 253: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	84,  // 254: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	84,  // 255: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	105, // 256: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	155, // 257: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	105, // 258: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	105, // 259: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	137, // 260: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	16,  // 261: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	4,   // 262: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	103, // 263: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	4,   // 264: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	111, // 265: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	117, // 266: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	4,   // 267: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	114, // 268: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	4,   // 269: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	4,   // 270: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
+	202, // [202:271] is the sub-list for method output_type
+	133, // [133:202] is the sub-list for method input_type
+	133, // [133:133] is the sub-list for extension type_name
+	133, // [133:133] is the sub-list for extension extendee
+	0,   // [0:133] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -10932,7 +11370,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   124,
+			NumMessages:   127,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -172,6 +172,9 @@ type Command struct {
 	//	*Command_AcceptTip
 	//	*Command_Pin
 	//	*Command_Unpin
+	//	*Command_Hotfix
+	//	*Command_ReportHotfix
+	//	*Command_StartHotfix
 	//	*Command_BeginRound
 	//	*Command_Publish
 	//	*Command_BeginIncident
@@ -818,6 +821,33 @@ func (x *Command) GetUnpin() *UnpinRequest {
 	return nil
 }
 
+func (x *Command) GetHotfix() *HotfixRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Hotfix); ok {
+			return x.Hotfix
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReportHotfix() *HotfixReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ReportHotfix); ok {
+			return x.ReportHotfix
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetStartHotfix() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_StartHotfix); ok {
+			return x.StartHotfix
+		}
+	}
+	return ""
+}
+
 func (x *Command) GetBeginRound() *BeginRound {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_BeginRound); ok {
@@ -1297,6 +1327,19 @@ type Command_Unpin struct {
 	Unpin *UnpinRequest `protobuf:"bytes,9801,opt,name=unpin,proto3,oneof"`
 }
 
+type Command_Hotfix struct {
+	Hotfix *HotfixRequest `protobuf:"bytes,9802,opt,name=hotfix,proto3,oneof"`
+}
+
+type Command_ReportHotfix struct {
+	ReportHotfix *HotfixReport `protobuf:"bytes,9803,opt,name=report_hotfix,json=reportHotfix,proto3,oneof"`
+}
+
+type Command_StartHotfix struct {
+	// Starts the rollout of the hotfix with this id.
+	StartHotfix string `protobuf:"bytes,9804,opt,name=start_hotfix,json=startHotfix,proto3,oneof"`
+}
+
 type Command_BeginRound struct {
 	BeginRound *BeginRound `protobuf:"bytes,522,opt,name=begin_round,json=beginRound,proto3,oneof"`
 }
@@ -1524,6 +1567,12 @@ func (*Command_AcceptTip) isCommand_Kind() {}
 func (*Command_Pin) isCommand_Kind() {}
 
 func (*Command_Unpin) isCommand_Kind() {}
+
+func (*Command_Hotfix) isCommand_Kind() {}
+
+func (*Command_ReportHotfix) isCommand_Kind() {}
+
+func (*Command_StartHotfix) isCommand_Kind() {}
 
 func (*Command_BeginRound) isCommand_Kind() {}
 
@@ -3587,7 +3636,8 @@ type ServiceRecord struct {
 	// The run.data and the writable mounts with which hosts have served. It has no other settings.
 	DataFolders *Run `protobuf:"bytes,8101,opt,name=data_folders,json=dataFolders,proto3" json:"data_folders,omitempty"`
 	// No host is in two of them.
-	Pins          []*Pin `protobuf:"bytes,9800,rep,name=pins,proto3" json:"pins,omitempty"`
+	Pins          []*Pin    `protobuf:"bytes,9800,rep,name=pins,proto3" json:"pins,omitempty"`
+	Hotfixes      []*Hotfix `protobuf:"bytes,9801,rep,name=hotfixes,proto3" json:"hotfixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4094,6 +4144,13 @@ func (x *ServiceRecord) GetDataFolders() *Run {
 func (x *ServiceRecord) GetPins() []*Pin {
 	if x != nil {
 		return x.Pins
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetHotfixes() []*Hotfix {
+	if x != nil {
+		return x.Hotfixes
 	}
 	return nil
 }
@@ -6174,7 +6231,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x97*\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xb9+\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -6257,7 +6314,10 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"accept_tip\x18\x98C \x01(\v2\x19.fleetwave.v1.CommitOrderH\x00R\tacceptTip\x12-\n" +
 	"\x03pin\x18\xc8L \x01(\v2\x18.fleetwave.v1.PinRequestH\x00R\x03pin\x123\n" +
-	"\x05unpin\x18\xc9L \x01(\v2\x1a.fleetwave.v1.UnpinRequestH\x00R\x05unpin\x12<\n" +
+	"\x05unpin\x18\xc9L \x01(\v2\x1a.fleetwave.v1.UnpinRequestH\x00R\x05unpin\x126\n" +
+	"\x06hotfix\x18\xcaL \x01(\v2\x1b.fleetwave.v1.HotfixRequestH\x00R\x06hotfix\x12B\n" +
+	"\rreport_hotfix\x18\xcbL \x01(\v2\x1a.fleetwave.v1.HotfixReportH\x00R\freportHotfix\x12$\n" +
+	"\fstart_hotfix\x18\xccL \x01(\tH\x00R\vstartHotfix\x12<\n" +
 	"\vbegin_round\x18\x8a\x04 \x01(\v2\x18.fleetwave.v1.BeginRoundH\x00R\n" +
 	"beginRound\x129\n" +
 	"\apublish\x18\xe6\x01 \x01(\v2\x1c.fleetwave.v1.PublishRequestH\x00R\apublish\x12<\n" +
@@ -6498,7 +6558,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xd9\x18\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x8c\x19\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x122\n" +
 	"\bunshared\x18\x99C \x01(\v2\x15.fleetwave.v1.ReleaseR\bunshared\x12)\n" +
@@ -6576,7 +6636,8 @@ const file_log_proto_rawDesc = "" +
 	"\x10pause_ordered_ms\x18\xaa- \x01(\x03R\x0epauseOrderedMs\x12+\n" +
 	"\x11data_home_through\x18\xa4? \x01(\x04R\x0fdataHomeThrough\x125\n" +
 	"\fdata_folders\x18\xa5? \x01(\v2\x11.fleetwave.v1.RunR\vdataFolders\x12&\n" +
-	"\x04pins\x18\xc8L \x03(\v2\x11.fleetwave.v1.PinR\x04pins\x1a<\n" +
+	"\x04pins\x18\xc8L \x03(\v2\x11.fleetwave.v1.PinR\x04pins\x121\n" +
+	"\bhotfixes\x18\xc9L \x03(\v2\x14.fleetwave.v1.HotfixR\bhotfixes\x1a<\n" +
 	"\x0eGaveWayMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbb\x01\n" +
@@ -6836,34 +6897,37 @@ var file_log_proto_goTypes = []any{
 	(*CommitOrder)(nil),             // 75: fleetwave.v1.CommitOrder
 	(*PinRequest)(nil),              // 76: fleetwave.v1.PinRequest
 	(*UnpinRequest)(nil),            // 77: fleetwave.v1.UnpinRequest
-	(*PublishRequest)(nil),          // 78: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 79: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 80: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 81: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 82: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 83: fleetwave.v1.LiftBarRequest
-	(*HostNotes)(nil),               // 84: fleetwave.v1.HostNotes
-	(*ApproveRequest)(nil),          // 85: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 86: fleetwave.v1.Done
-	(Role)(0),                       // 87: fleetwave.v1.Role
-	(*Selector)(nil),                // 88: fleetwave.v1.Selector
-	(Cause)(0),                      // 89: fleetwave.v1.Cause
-	(*Run)(nil),                     // 90: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 91: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 92: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 93: fleetwave.v1.Access
-	(*Release)(nil),                 // 94: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 95: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 96: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 97: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 98: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 99: fleetwave.v1.Incident
-	(*Proposal)(nil),                // 100: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 101: fleetwave.v1.Source
-	(*PinStatus)(nil),               // 102: fleetwave.v1.PinStatus
-	(*ApplyServiceResponse)(nil),    // 103: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 104: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 105: fleetwave.v1.CanaryRun.Result
+	(*HotfixRequest)(nil),           // 78: fleetwave.v1.HotfixRequest
+	(*HotfixReport)(nil),            // 79: fleetwave.v1.HotfixReport
+	(*PublishRequest)(nil),          // 80: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 81: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 82: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 83: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 84: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 85: fleetwave.v1.LiftBarRequest
+	(*HostNotes)(nil),               // 86: fleetwave.v1.HostNotes
+	(*ApproveRequest)(nil),          // 87: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 88: fleetwave.v1.Done
+	(Role)(0),                       // 89: fleetwave.v1.Role
+	(*Selector)(nil),                // 90: fleetwave.v1.Selector
+	(Cause)(0),                      // 91: fleetwave.v1.Cause
+	(*Run)(nil),                     // 92: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 93: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 94: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 95: fleetwave.v1.Access
+	(*Release)(nil),                 // 96: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 97: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 98: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 99: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 100: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 101: fleetwave.v1.Incident
+	(*Hotfix)(nil),                  // 102: fleetwave.v1.Hotfix
+	(*Proposal)(nil),                // 103: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 104: fleetwave.v1.Source
+	(*PinStatus)(nil),               // 105: fleetwave.v1.PinStatus
+	(*ApplyServiceResponse)(nil),    // 106: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 107: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 108: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
 	54,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -6907,132 +6971,135 @@ var file_log_proto_depIdxs = []int32{
 	75,  // 38: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
 	76,  // 39: fleetwave.v1.Command.pin:type_name -> fleetwave.v1.PinRequest
 	77,  // 40: fleetwave.v1.Command.unpin:type_name -> fleetwave.v1.UnpinRequest
-	41,  // 41: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	78,  // 42: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	14,  // 43: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	79,  // 44: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	28,  // 45: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	80,  // 46: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	10,  // 47: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	11,  // 48: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	12,  // 49: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	16,  // 50: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	14,  // 51: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	81,  // 52: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	82,  // 53: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	83,  // 54: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	17,  // 55: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	18,  // 56: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	19,  // 57: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	84,  // 58: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
-	15,  // 59: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
-	34,  // 60: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	56,  // 61: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	85,  // 62: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	31,  // 63: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	86,  // 64: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	86,  // 65: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	43,  // 66: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
-	13,  // 67: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	56,  // 68: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	58,  // 69: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 70: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	56,  // 71: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	87,  // 72: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	54,  // 73: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	88,  // 74: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	47,  // 75: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	54,  // 76: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	44,  // 77: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
-	48,  // 78: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	89,  // 79: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	49,  // 80: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	50,  // 81: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	18,  // 82: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	51,  // 83: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	54,  // 84: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	54,  // 85: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	90,  // 86: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	91,  // 87: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 88: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	54,  // 89: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	56,  // 90: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 91: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	58,  // 92: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	24,  // 93: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	38,  // 94: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	92,  // 95: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	92,  // 96: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	68,  // 97: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	93,  // 98: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 99: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	39,  // 100: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	94,  // 101: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	65,  // 102: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	57,  // 103: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	43,  // 104: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	44,  // 105: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
-	46,  // 106: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	95,  // 107: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	96,  // 108: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	71,  // 109: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	37,  // 110: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	97,  // 111: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	9,   // 112: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	42,  // 113: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	25,  // 114: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	26,  // 115: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	52,  // 116: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	35,  // 117: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	35,  // 118: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	22,  // 119: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	34,  // 120: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	21,  // 121: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	98,  // 122: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	20,  // 123: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	99,  // 124: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	33,  // 125: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	29,  // 126: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	27,  // 127: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	27,  // 128: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	40,  // 129: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	90,  // 130: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	36,  // 131: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
-	65,  // 132: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	94,  // 133: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	100, // 134: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	68,  // 135: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	101, // 136: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	53,  // 137: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	100, // 138: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	94,  // 139: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	30,  // 140: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	94,  // 141: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	94,  // 142: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	54,  // 143: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	98,  // 144: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	99,  // 145: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	97,  // 146: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	97,  // 147: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	102, // 148: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
-	94,  // 149: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
-	54,  // 150: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
-	89,  // 151: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	54,  // 152: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	103, // 153: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	56,  // 154: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	104, // 155: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	97,  // 156: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	54,  // 157: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	45,  // 158: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	105, // 159: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	98,  // 160: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	94,  // 161: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	162, // [162:162] is the sub-list for method output_type
-	162, // [162:162] is the sub-list for method input_type
-	162, // [162:162] is the sub-list for extension type_name
-	162, // [162:162] is the sub-list for extension extendee
-	0,   // [0:162] is the sub-list for field type_name
+	78,  // 41: fleetwave.v1.Command.hotfix:type_name -> fleetwave.v1.HotfixRequest
+	79,  // 42: fleetwave.v1.Command.report_hotfix:type_name -> fleetwave.v1.HotfixReport
+	41,  // 43: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	80,  // 44: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	14,  // 45: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	81,  // 46: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	28,  // 47: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	82,  // 48: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	10,  // 49: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	11,  // 50: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	12,  // 51: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	16,  // 52: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	14,  // 53: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	83,  // 54: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	84,  // 55: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	85,  // 56: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	17,  // 57: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	18,  // 58: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	19,  // 59: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	86,  // 60: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
+	15,  // 61: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
+	34,  // 62: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	56,  // 63: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	87,  // 64: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	31,  // 65: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	88,  // 66: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	88,  // 67: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	43,  // 68: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	13,  // 69: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	56,  // 70: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	58,  // 71: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 72: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	56,  // 73: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	89,  // 74: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	54,  // 75: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	90,  // 76: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	47,  // 77: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	54,  // 78: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	44,  // 79: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
+	48,  // 80: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	91,  // 81: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	49,  // 82: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	50,  // 83: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	18,  // 84: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	51,  // 85: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	54,  // 86: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	54,  // 87: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	92,  // 88: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	93,  // 89: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 90: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	54,  // 91: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	56,  // 92: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 93: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	58,  // 94: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	24,  // 95: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	38,  // 96: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	94,  // 97: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	94,  // 98: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	68,  // 99: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	95,  // 100: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 101: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	39,  // 102: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	96,  // 103: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	65,  // 104: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	57,  // 105: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	43,  // 106: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	44,  // 107: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
+	46,  // 108: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	97,  // 109: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	98,  // 110: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	71,  // 111: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	37,  // 112: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	99,  // 113: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	9,   // 114: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	42,  // 115: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	25,  // 116: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	26,  // 117: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	52,  // 118: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	35,  // 119: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	35,  // 120: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	22,  // 121: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	34,  // 122: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	21,  // 123: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	100, // 124: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	20,  // 125: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	101, // 126: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	33,  // 127: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	29,  // 128: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	27,  // 129: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	27,  // 130: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	40,  // 131: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	92,  // 132: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	36,  // 133: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
+	102, // 134: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
+	65,  // 135: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	96,  // 136: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	103, // 137: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	68,  // 138: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	104, // 139: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	53,  // 140: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	103, // 141: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	96,  // 142: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	30,  // 143: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	96,  // 144: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	96,  // 145: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	54,  // 146: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	100, // 147: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	101, // 148: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	99,  // 149: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	99,  // 150: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	105, // 151: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
+	96,  // 152: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
+	54,  // 153: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
+	91,  // 154: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	54,  // 155: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	106, // 156: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	56,  // 157: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	107, // 158: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	99,  // 159: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	54,  // 160: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	45,  // 161: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	108, // 162: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	100, // 163: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	96,  // 164: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	165, // [165:165] is the sub-list for method output_type
+	165, // [165:165] is the sub-list for method input_type
+	165, // [165:165] is the sub-list for extension type_name
+	165, // [165:165] is the sub-list for extension extendee
+	0,   // [0:165] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -7086,6 +7153,9 @@ func file_log_proto_init() {
 		(*Command_AcceptTip)(nil),
 		(*Command_Pin)(nil),
 		(*Command_Unpin)(nil),
+		(*Command_Hotfix)(nil),
+		(*Command_ReportHotfix)(nil),
+		(*Command_StartHotfix)(nil),
 		(*Command_BeginRound)(nil),
 		(*Command_Publish)(nil),
 		(*Command_BeginIncident)(nil),

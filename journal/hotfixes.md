@@ -1,7 +1,5 @@
 # Hotfixes
 
-**This command was built in commits 17e56b47 and cbf7bb9a, and taken out again.** [The last section](#why-it-was-taken-out) says why. The rest describes it as it was.
-
 To fix a service whose branch could not ship, an operator had to build the fix by hand, ship it in a freeze, and later promise `thaw` that it had been
 merged. Nothing checked that promise, and a fix that was merged and then held or reverted was overwritten by the next train.
 
@@ -31,18 +29,3 @@ Its rollout is an ordinary one, which the leader starts as if the operator had s
 
 The second seed of `explore --with hotfixes` had a host start a build that the order had just taken from it. The dry run that shows what a command revokes ran
 on a state of version 0, where the order was refused, so the leader waited for no permits. Every order that needs a newer version had that fault.
-
-## Why it was taken out
-
-It had passed 100 storms and 150 days of `explore`. Then a model that had not written it used it on real processes, and saw these within ten minutes.
-
-| Steps | What happened | The rule that is wrong |
-|---|---|---|
-| While a hotfix bakes, order one with a mistyped ref. | The good one was rolled back for good, and the train shipped on without it. | The order ends the running rollout before its ref has been resolved and built. |
-| While a hotfix bakes, repeat the order. | Every host restarted on the unfixed build, and then on the fix. | The same. |
-| After `hotfix --end` or a ship by hand, order another from the head of the branch. | Hosts lost the first fix, and ran a held commit in a freeze. | If the stable build has no commit, the checks of ancestry pass where they should refuse. |
-| Run `ship --commit` while a hotfix is unmerged. | It replaced the hotfix without a word. | It needs a flag. |
-| Merge the ref with `git merge -s ours`. | That counted as merged, and the train removed the fix. | Ancestry was taken for the change. |
-
-`where` and `commits` also called earlier commits unknown while a hotfix was live, `status` hid a second hotfix that had failed, and `--end` was unclear about which of two it had ended.
-A command for emergencies must not take a fix away, so it waits until those rules are mended.

@@ -104,6 +104,8 @@ const (
 	ControlPinProcedure = "/fleetwave.v1.Control/Pin"
 	// ControlUnpinProcedure is the fully-qualified name of the Control's Unpin RPC.
 	ControlUnpinProcedure = "/fleetwave.v1.Control/Unpin"
+	// ControlHotfixProcedure is the fully-qualified name of the Control's Hotfix RPC.
+	ControlHotfixProcedure = "/fleetwave.v1.Control/Hotfix"
 	// ControlPublishProcedure is the fully-qualified name of the Control's Publish RPC.
 	ControlPublishProcedure = "/fleetwave.v1.Control/Publish"
 	// ControlListHostsProcedure is the fully-qualified name of the Control's ListHosts RPC.
@@ -182,6 +184,8 @@ const (
 	BuildingClaimRevertProcedure = "/fleetwave.v1.Building/ClaimRevert"
 	// BuildingFinishRevertProcedure is the fully-qualified name of the Building's FinishRevert RPC.
 	BuildingFinishRevertProcedure = "/fleetwave.v1.Building/FinishRevert"
+	// BuildingReportHotfixProcedure is the fully-qualified name of the Building's ReportHotfix RPC.
+	BuildingReportHotfixProcedure = "/fleetwave.v1.Building/ReportHotfix"
 )
 
 // ControlClient is a client for the fleetwave.v1.Control service.
@@ -235,6 +239,9 @@ type ControlClient interface {
 	Pin(context.Context, *api.PinRequest) (*api.Done, error)
 	// Lets pinned hosts go to the stable release, as soon as no rollout is running.
 	Unpin(context.Context, *api.UnpinRequest) (*api.Done, error)
+	// Has builders build a branch or a tag, and rolls it out even in a freeze. No commit replaces it until the branch has its change.
+	// GetService then has it among its hotfixes.
+	Hotfix(context.Context, *api.HotfixRequest) (*api.Done, error)
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
 	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
@@ -463,6 +470,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("Unpin")),
 			connect.WithClientOptions(opts...),
 		),
+		hotfix: connect.NewClient[api.HotfixRequest, api.Done](
+			httpClient,
+			baseURL+ControlHotfixProcedure,
+			connect.WithSchema(controlMethods.ByName("Hotfix")),
+			connect.WithClientOptions(opts...),
+		),
 		publish: connect.NewClient[api.PublishRequest, api.Done](
 			httpClient,
 			baseURL+ControlPublishProcedure,
@@ -629,6 +642,7 @@ type controlClient struct {
 	acceptTip        *connect.Client[api.CommitOrder, api.Done]
 	pin              *connect.Client[api.PinRequest, api.Done]
 	unpin            *connect.Client[api.UnpinRequest, api.Done]
+	hotfix           *connect.Client[api.HotfixRequest, api.Done]
 	publish          *connect.Client[api.PublishRequest, api.Done]
 	listHosts        *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
 	changeNode       *connect.Client[api.ChangeNodeRequest, api.Node]
@@ -914,6 +928,15 @@ func (c *controlClient) Unpin(ctx context.Context, req *api.UnpinRequest) (*api.
 	return nil, err
 }
 
+// Hotfix calls fleetwave.v1.Control.Hotfix.
+func (c *controlClient) Hotfix(ctx context.Context, req *api.HotfixRequest) (*api.Done, error) {
+	response, err := c.hotfix.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Publish calls fleetwave.v1.Control.Publish.
 func (c *controlClient) Publish(ctx context.Context, req *api.PublishRequest) (*api.Done, error) {
 	response, err := c.publish.CallUnary(ctx, connect.NewRequest(req))
@@ -1155,6 +1178,9 @@ type ControlHandler interface {
 	Pin(context.Context, *api.PinRequest) (*api.Done, error)
 	// Lets pinned hosts go to the stable release, as soon as no rollout is running.
 	Unpin(context.Context, *api.UnpinRequest) (*api.Done, error)
+	// Has builders build a branch or a tag, and rolls it out even in a freeze. No commit replaces it until the branch has its change.
+	// GetService then has it among its hotfixes.
+	Hotfix(context.Context, *api.HotfixRequest) (*api.Done, error)
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
 	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
@@ -1379,6 +1405,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("Unpin")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlHotfixHandler := connect.NewUnaryHandlerSimple(
+		ControlHotfixProcedure,
+		svc.Hotfix,
+		connect.WithSchema(controlMethods.ByName("Hotfix")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlPublishHandler := connect.NewUnaryHandlerSimple(
 		ControlPublishProcedure,
 		svc.Publish,
@@ -1571,6 +1603,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlPinHandler.ServeHTTP(w, r)
 		case ControlUnpinProcedure:
 			controlUnpinHandler.ServeHTTP(w, r)
+		case ControlHotfixProcedure:
+			controlHotfixHandler.ServeHTTP(w, r)
 		case ControlPublishProcedure:
 			controlPublishHandler.ServeHTTP(w, r)
 		case ControlListHostsProcedure:
@@ -1738,6 +1772,10 @@ func (UnimplementedControlHandler) Pin(context.Context, *api.PinRequest) (*api.D
 
 func (UnimplementedControlHandler) Unpin(context.Context, *api.UnpinRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Unpin is not implemented"))
+}
+
+func (UnimplementedControlHandler) Hotfix(context.Context, *api.HotfixRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Hotfix is not implemented"))
 }
 
 func (UnimplementedControlHandler) Publish(context.Context, *api.PublishRequest) (*api.Done, error) {
@@ -2234,6 +2272,8 @@ type BuildingClient interface {
 	// Waits a few seconds for a culprit to revert.
 	ClaimRevert(context.Context, *api.ClaimRevertRequest) (*api.RevertJob, error)
 	FinishRevert(context.Context, *api.FinishRevertRequest) (*api.Done, error)
+	// Says what has come of GetServiceResponse.hotfix_for_builders. Its build is claimed with ExtendClaim.
+	ReportHotfix(context.Context, *api.HotfixReport) (*api.Done, error)
 }
 
 // NewBuildingClient constructs a client for the fleetwave.v1.Building service. By default, it uses
@@ -2283,6 +2323,12 @@ func NewBuildingClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithSchema(buildingMethods.ByName("FinishRevert")),
 			connect.WithClientOptions(opts...),
 		),
+		reportHotfix: connect.NewClient[api.HotfixReport, api.Done](
+			httpClient,
+			baseURL+BuildingReportHotfixProcedure,
+			connect.WithSchema(buildingMethods.ByName("ReportHotfix")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -2294,6 +2340,7 @@ type buildingClient struct {
 	finishCommit   *connect.Client[api.FinishCommitRequest, api.Done]
 	claimRevert    *connect.Client[api.ClaimRevertRequest, api.RevertJob]
 	finishRevert   *connect.Client[api.FinishRevertRequest, api.Done]
+	reportHotfix   *connect.Client[api.HotfixReport, api.Done]
 }
 
 // ObserveCommits calls fleetwave.v1.Building.ObserveCommits.
@@ -2350,6 +2397,15 @@ func (c *buildingClient) FinishRevert(ctx context.Context, req *api.FinishRevert
 	return nil, err
 }
 
+// ReportHotfix calls fleetwave.v1.Building.ReportHotfix.
+func (c *buildingClient) ReportHotfix(ctx context.Context, req *api.HotfixReport) (*api.Done, error) {
+	response, err := c.reportHotfix.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // BuildingHandler is an implementation of the fleetwave.v1.Building service.
 type BuildingHandler interface {
 	// Adds commits to a service's queue. It is refused unless `after` is the newest commit known there.
@@ -2362,6 +2418,8 @@ type BuildingHandler interface {
 	// Waits a few seconds for a culprit to revert.
 	ClaimRevert(context.Context, *api.ClaimRevertRequest) (*api.RevertJob, error)
 	FinishRevert(context.Context, *api.FinishRevertRequest) (*api.Done, error)
+	// Says what has come of GetServiceResponse.hotfix_for_builders. Its build is claimed with ExtendClaim.
+	ReportHotfix(context.Context, *api.HotfixReport) (*api.Done, error)
 }
 
 // NewBuildingHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -2407,6 +2465,12 @@ func NewBuildingHandler(svc BuildingHandler, opts ...connect.HandlerOption) (str
 		connect.WithSchema(buildingMethods.ByName("FinishRevert")),
 		connect.WithHandlerOptions(opts...),
 	)
+	buildingReportHotfixHandler := connect.NewUnaryHandlerSimple(
+		BuildingReportHotfixProcedure,
+		svc.ReportHotfix,
+		connect.WithSchema(buildingMethods.ByName("ReportHotfix")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fleetwave.v1.Building/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case BuildingObserveCommitsProcedure:
@@ -2421,6 +2485,8 @@ func NewBuildingHandler(svc BuildingHandler, opts ...connect.HandlerOption) (str
 			buildingClaimRevertHandler.ServeHTTP(w, r)
 		case BuildingFinishRevertProcedure:
 			buildingFinishRevertHandler.ServeHTTP(w, r)
+		case BuildingReportHotfixProcedure:
+			buildingReportHotfixHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -2452,4 +2518,8 @@ func (UnimplementedBuildingHandler) ClaimRevert(context.Context, *api.ClaimRever
 
 func (UnimplementedBuildingHandler) FinishRevert(context.Context, *api.FinishRevertRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Building.FinishRevert is not implemented"))
+}
+
+func (UnimplementedBuildingHandler) ReportHotfix(context.Context, *api.HotfixReport) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Building.ReportHotfix is not implemented"))
 }

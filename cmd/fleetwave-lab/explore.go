@@ -29,12 +29,10 @@ func exploreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			draw := day.Draw
-			if days && slices.ContainsFunc(with, func(name string) bool { return name != string(explore.Pins) }) {
-				return fmt.Errorf("days draw their own features: only %s can be added", explore.Pins)
-			} else if mix[explore.Pins] {
-				draw = func(seed uint64) day.Day { return day.Draw(seed).WithPins() }
+			if days && slices.ContainsFunc(with, func(name string) bool { return name != string(explore.Pins) && name != string(explore.Hotfixes) }) {
+				return fmt.Errorf("days draw their own features: only %s and %s can be added", explore.Pins, explore.Hotfixes)
 			}
+			draw := func(seed uint64) day.Day { return explore.DrawDay(seed, mix) }
 			if days && cmd.Flags().Changed("seed") {
 				return replayDay(draw(replay), shrink)
 			} else if days {

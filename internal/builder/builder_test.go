@@ -219,6 +219,10 @@ func (w *world) ClaimRevert(context.Context, *api.ClaimRevertRequest) (*api.Reve
 	return &api.RevertJob{}, nil
 }
 
+func (w *world) ReportHotfix(context.Context, *api.HotfixReport) (*api.Done, error) {
+	return nil, errors.New("no test here has a hotfix")
+}
+
 func (w *world) FinishRevert(_ context.Context, req *api.FinishRevertRequest) (*api.Done, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -59,6 +59,8 @@ func (br Editor) Apply(cmd *api.Command) error {
 		return nil
 	case *api.Command_AcceptTip:
 		return br.acceptTip(cmd.By, kind.AcceptTip)
+	case *api.Command_ReportHotfix:
+		return br.reportHotfix(kind.ReportHotfix)
 	case *api.Command_LiftBar:
 		return br.liftBarOnOrder(cmd.By, kind.LiftBar)
 	case *api.Command_StartCanaryRound:
@@ -113,7 +115,7 @@ func (br Editor) Follow(record *api.ServiceRecord) {
 
 // Clear forgets the commits, the builds and the canaries of a service that is being deleted. Its bars stay.
 func (br Editor) Clear() {
-	br.Builds, br.FrozenBecause = nil, ""
+	br.Builds, br.Hotfixes, br.FrozenBecause = nil, nil, ""
 	br.Commits, br.DroppedHolds, br.Head, br.Next = nil, nil, "", nil
 	br.endWaitForTip()
 	br.ShippedSeq, br.ThawedSeq, br.FloorSeq, br.FloorSettlesMs, br.UnreadSinceMs = 0, 0, 0, 0, 0

@@ -184,13 +184,14 @@ func (br *Branch) hasRewordedMerge(rolledBack *api.Commit, at *api.Stamp) bool {
 }
 
 // Hotfix returns the release that hosts run or are getting, if the service ships from a branch and that has no commit with these bytes.
-// One that the train has set out to replace before does not count. It is nil otherwise.
+// One that the train has set out to replace before does not count, and nor does one that an order for a hotfix protects.
+// It is nil otherwise.
 func (br *Branch) Hotfix() *api.Release {
 	if br.Spec.Source == nil {
 		return nil
 	}
 	for _, release := range []*api.Release{br.hosts.Running().GetRelease(), br.hosts.Stable()} {
-		if release == nil || release.Commit != "" || br.ContentsOf(release).tip != nil {
+		if release == nil || release.Commit != "" || br.HotfixIn(release) != nil || br.ContentsOf(release).tip != nil {
 			continue
 		}
 		replaced := slices.ContainsFunc(br.Rollouts, func(r *api.Rollout) bool {

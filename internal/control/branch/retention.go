@@ -75,6 +75,7 @@ func (br Editor) forgetOldBuilds() {
 func (br *Branch) neededBuilds(queued, spare int) map[string]bool {
 	needed := map[string]bool{
 		br.hosts.Running().GetRelease().GetBuild(): true,
+		br.PendingHotfix().GetBuild():              true,
 		br.NextBuild().GetId():                     true,
 	}
 	for _, release := range append(br.hosts.KeptReleases(), br.hosts.PinnedReleases()...) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"time"
 
@@ -53,8 +54,12 @@ func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*
 		})
 	}
 	return readUnconfirmed(ctx, func(t *term) (*api.ExtendClaimResponse, uint64, error) {
+		extend := t.leader.ExtendClaim
+		if strings.HasPrefix(req.Job, fleet.HotfixJobPrefix) {
+			extend = t.leader.ExtendHotfixClaim
+		}
 		return &api.ExtendClaimResponse{
-			Lost: !t.leader.ExtendClaim(t.machine.now(), caller(ctx).Name, req.Service, req.Job),
+			Lost: !extend(t.machine.now(), caller(ctx).Name, req.Service, req.Job),
 			Wait: req.Upload && t.leader.MustWaitToUpload(t.machine.now(), req.Service, req.Job),
 		}, 0, nil
 	})

@@ -235,6 +235,9 @@ func (s *service) decide(svc *state.Service) (d rollout.Decision) {
 	if restartSoak != nil && d.Command.GetFail() == nil {
 		d.Command = restartSoak
 	}
+	if svc.MayStartHotfix() && d.Command.GetFail() == nil {
+		d.Command = &api.Command{Kind: &api.Command_StartHotfix{StartHotfix: svc.PendingHotfix().Id}}
+	}
 	// Nothing that is about to start may miss a host that belongs in its stage. A running rollout's own steps go first.
 	if (d.Command == nil || svc.Running() == nil) && !track.TakingTurnsBack(svc.Turns) && svc.NeedsRegrouping() {
 		d.Command = &api.Command{Kind: &api.Command_RegroupStages{RegroupStages: &api.Done{}}}

@@ -79,6 +79,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 	}
 	status.Shortage = proto.CloneOf(s.shortage(svc))
 	status.LacksReplace, status.Pins = svc.LacksReplace(), s.pins(svc)
+	status.Hotfix, status.HotfixId = svc.DescribeHotfix(), cmp.Or(svc.PendingHotfix(), svc.ActiveHotfix()).GetId()
 	s.addWhatWaitsDoNotShow(status, svc)
 	if s.Now() > s.Began+buildqueue.LostAfter {
 		status.LostBuild = s.Stores.LostBuild(svc)

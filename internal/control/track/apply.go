@@ -41,6 +41,10 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 		tr.regroup(tr.Running())
 		tr.tendPins()
 		return nil, nil
+	case *api.Command_Hotfix:
+		return nil, tr.orderHotfix(cmd, kind.Hotfix)
+	case *api.Command_StartHotfix:
+		return tr.startHotfix(cmd, kind.StartHotfix)
 	case *api.Command_Pin:
 		return nil, tr.pin(cmd.By, kind.Pin)
 	case *api.Command_Unpin:

@@ -111,6 +111,9 @@ func (t *Train) departFromQueue(svc *state.Service) rollout.Decision {
 	if len(waiting) == 0 {
 		return rollout.Decision{}
 	}
+	if what := svc.WaitForHotfix(); what != "" {
+		return rollout.Decision{Wait: rollout.Wait{What: what, NeedsFix: svc.PendingHotfix() == nil}}
+	}
 	incident := t.Canaries.heldByIncident(svc)
 	headWasTried := svc.Latest().GetToSeq() == newestOf(waiting).Seq
 	if t.Canaries.onlyLaterStageFails() && !headWasTried {
@@ -137,9 +140,10 @@ func newestOf(waiting judge.Line) *judge.Entry {
 }
 
 // behindItsBranch says so if an operator has shipped a build that lacks the newest commit. The train must not undo that.
+// A hotfix is on top of what has shipped.
 func behindItsBranch(svc *state.Service) rollout.Wait {
 	head := svc.Line().Head()
-	if head == nil || head.ShippedIn == "" || svc.Stable() == nil || svc.ContentsOf(svc.Stable()).Has(head.Commit) {
+	if head == nil || head.ShippedIn == "" || svc.Stable() == nil || svc.ActiveHotfix() != nil || svc.ContentsOf(svc.Stable()).Has(head.Commit) {
 		return rollout.Wait{}
 	}
 	return rollout.Waitf("a new commit: the stable build, of rollout %s, lacks commit %s", svc.Stable().Rollout, fleet.Short(head.Id))

@@ -69,6 +69,8 @@ const (
 	Freeze            Act = "fleetwave freeze"
 	Thaw              Act = "fleetwave thaw"
 	ThawAnyway        Act = "fleetwave thaw --all --ship-again --replace-hotfix"
+	Hotfix            Act = "fleetwave hotfix"
+	EndHotfix         Act = "fleetwave hotfix --end"
 	Pin               Act = "fleetwave pin"
 	Unpin             Act = "fleetwave unpin"
 	UnpinAll          Act = "fleetwave unpin --all"

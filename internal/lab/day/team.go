@@ -221,6 +221,10 @@ func (t *Team) request(step Step, sight Sight) told.Request {
 	case Thaw, ThawAnyway:
 		anyway := step.Act == ThawAnyway
 		return told.Thaw{ServiceOrder: &api.ServiceOrder{Service: service, All: anyway, ShipAgain: anyway, ReplaceHotfix: anyway}}
+	case Hotfix:
+		return &api.HotfixRequest{Service: service, Ref: t.unique("fix")}
+	case EndHotfix:
+		return &api.HotfixRequest{Service: service, End: true}
 	case Pin:
 		host := Choose(sight.Hosts, step.Choice)
 		return about(host, &api.PinRequest{Service: service, Hosts: hostCalled(host), Reason: reason})

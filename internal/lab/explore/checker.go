@@ -153,6 +153,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 	}
 	c.noteChange(cmd)
 	c.checkPins(cmd)
+	c.checkHotfixes(cmd)
 	c.checkSecretRollback(cmd)
 	if r := svc.Running(); r != nil && !slices.ContainsFunc(c.rollouts, func(seen *watched) bool { return seen.id == r.Id }) {
 		c.watching(r.Id)

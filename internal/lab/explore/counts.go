@@ -33,6 +33,8 @@ const (
 	SettingsChanges   = "changes of settings or secrets"
 	HostsPinned       = "hosts pinned"
 	PinsOverridden    = "pinned hosts moved by a rollback"
+	HotfixesShipped   = "hotfixes shipped"
+	HotfixesReplaced  = "trains that replaced a hotfix"
 	BarsLifted        = "bars lifted"
 	Merges            = "merge commits"
 	RevertsByHand     = "reverts by hand"

@@ -54,6 +54,18 @@ type DayReport struct {
 	Rule string
 }
 
+// DrawDay returns a seed's day, with pins and hotfixes if the mix has those.
+func DrawDay(seed uint64, mix Mix) day.Day {
+	plan := day.Draw(seed)
+	if mix[Pins] {
+		plan = plan.WithPins()
+	}
+	if mix[Hotfixes] {
+		plan = plan.WithHotfixes()
+	}
+	return plan
+}
+
 // RunDay plays a day, until a rule is broken. If trace is not nil, it gets a line for everything that happens.
 func RunDay(plan day.Day, trace io.Writer) DayReport {
 	d := playUntilEvening(plan, trace)
@@ -106,6 +118,9 @@ func newDayRun(plan day.Day, trace io.Writer) *dayRun {
 	d := &dayRun{run: w, team: day.NewTeam(w.spec), model: told.New(trueRepository{w}), operators: map[string]*world.Process{}, counted: map[string]string{}}
 	w.Observer, w.LosesEntries = dayObserver{d}, false
 	w.startFleet(size, func() error { return nil })
+	if slices.ContainsFunc(plan.Steps, func(step day.Step) bool { return step.Act == day.Hotfix }) {
+		w.prepareHotfixes(0)
+	}
 	for _, name := range day.Operators {
 		d.operators[name] = w.newProcess(&api.Node{Name: name})
 	}
@@ -254,6 +269,9 @@ func (d *dayRun) evening() {
 	}
 	if d.play(day.Dusk...); len(d.service().Pins) > 0 {
 		d.play(day.Step{Act: day.UnpinAll})
+	}
+	if d.hotfixes != nil { // One may be pending, and another on the hosts.
+		d.play(day.Step{Act: day.EndHotfix}, day.Step{Pause: 5 * time.Second, Act: day.EndHotfix})
 	}
 	for _, id := range d.source.branch {
 		if held := d.heldCommits(); slices.Contains(held, id) {

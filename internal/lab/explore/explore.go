@@ -60,7 +60,9 @@ func Run(seed uint64, mix Mix, trace io.Writer) Report {
 	w := newRun(seed, stormPace, trace)
 	w.drawFeatures(seed, mix)
 	w.note("the features are %v", w.has)
-	w.populate(w.drawService())
+	if w.populate(w.drawService()); w.has[Hotfixes] {
+		w.prepareHotfixes(0.1)
+	}
 
 	w.storm(stormLength, func() {})
 	if w.has[LostHosts] {

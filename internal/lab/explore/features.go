@@ -34,10 +34,12 @@ const (
 	SlowBuilds Feature = "slow-builds"
 	// Pins has operators pin and unpin hosts. A run has it only if it is asked for.
 	Pins Feature = "pins"
+	// Hotfixes has operators ship refs ahead of the branch. A run has it only if it is asked for.
+	Hotfixes Feature = "hotfixes"
 )
 
 // Features lists them all. A seed draws each by itself, so any range of seeds mixes them in every way.
-var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Pins}
+var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Pins, Hotfixes}
 
 // A Mix overrides a seed's draw of some features. The zero Mix overrides none.
 type Mix map[Feature]bool
@@ -71,7 +73,7 @@ func (w *run) drawFeatures(seed uint64, mix Mix) {
 		switch f {
 		case GoingBack:
 			w.has[f] = seed%2 == 1
-		case SlowServers, LostHosts, SlowBuilds, Pins:
+		case SlowServers, LostHosts, SlowBuilds, Pins, Hotfixes:
 		default:
 			w.has[f] = w.chance(0.5)
 		}

@@ -196,6 +196,9 @@ func (p *people) keepActing() {
 		add(2, p.changeSecret)
 		add(3, p.rollBackSecret)
 	}
+	if p.has[Hotfixes] {
+		add(4, p.orderHotfix)
+	}
 	if p.has[Pins] {
 		add(5, p.pin)
 		add(2, p.unpin)

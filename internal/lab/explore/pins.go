@@ -61,6 +61,12 @@ func (c *checker) checkPins(cmd *api.Command) {
 		return
 	}
 	for _, h := range w.hosts {
+		if cmd.GetBeginTerm().GetLostEntries() { // Orders and rollbacks that nobody had been told of may be gone.
+			h.pinnedTo, h.wantedPinned = pinnedTo(svc.Goal, h), slices.ContainsFunc(svc.Pins, func(pin *api.Pin) bool {
+				return fleet.Hosts(pin.Hosts).Contains(h.Number) && !fleet.Hosts(pin.Leaving).Contains(h.Number)
+			})
+			continue
+		}
 		if order := cmd.GetPin(); order != nil && fleet.Selects(order.Hosts, h.Node) && !h.isCanary() {
 			h.wantedPinned, h.orderedOut = true, true
 		} else if order := cmd.GetUnpin(); order != nil && fleet.Selects(order.Hosts, h.Node) {

@@ -60,6 +60,8 @@ type run struct {
 	digest          hash.Hash64
 	counts, excuses Counts
 	violations      []string
+	// hotfixes is by id.
+	hotfixes map[string]*hotfix
 }
 
 // A pace says how long the service's own work takes, and how its commits get on with each other.

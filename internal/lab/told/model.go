@@ -103,6 +103,7 @@ type Model struct {
 	receipts  []receipt
 	files     files
 	pins      pins
+	hotfixes  hotfixes
 	secrets   map[string]*secret // by name
 	barred    map[string]string  // by build: the rollout for which it was barred
 	approved  map[string]bool    // by build
@@ -123,6 +124,7 @@ func New(repository Repository) *Model {
 		repository: repository, fates: map[string]fate{}, files: files{removed: map[setting]string{}, succeeded: map[setting]bool{}},
 		secrets: map[string]*secret{}, barred: map[string]string{}, approved: map[string]bool{},
 		held: map[string]Moment{}, freed: map[string]bool{}, succeeded: map[string]bool{}, pins: pins{ordered: map[string]bool{}},
+		hotfixes: hotfixes{ordered: map[string]bool{}, protected: map[string]bool{}},
 	}
 }
 
@@ -201,6 +203,7 @@ func (m *Model) follow(e event) {
 	m.followFiles(e)
 	m.followSecrets(e)
 	m.followBars(e)
+	m.followHotfixes(e)
 	m.followFreeze(e)
 	m.followApprovals(e)
 	m.followCommits(e)

@@ -110,7 +110,7 @@ func (m *Model) checkFreezeAndBar(e event) {
 func (m *Model) followFreeze(e event) {
 	ship, _ := e.Request.(*api.StartRolloutRequest)
 	for _, r := range e.accepted {
-		if m.frozenAt != 0 && r.StageIndex == 0 && !ship.GetDespiteFreeze() && !m.bringsOnlySecrets(r) {
+		if m.frozenAt != 0 && r.StageIndex == 0 && !ship.GetDespiteFreeze() && !m.shipsHotfix(r) && !m.bringsOnlySecrets(r) {
 			m.violate("freeze-ignored", "rollout %s has set out while the service is frozen", r.Id)
 		}
 	}

@@ -145,7 +145,8 @@ func (a *app) root() *cobra.Command {
 			root.AddCommand(c)
 		}
 	}
-	group("Ship:", a.initCommand(), a.planCommand(), a.applyCommand(), a.secretCommand(), a.shipCommand(), a.publishCommand(), a.watchCommand())
+	group("Ship:", a.initCommand(), a.planCommand(), a.applyCommand(), a.secretCommand(), a.shipCommand(), a.hotfixCommand(),
+		a.publishCommand(), a.watchCommand())
 	group("Inspect:", a.statusCommand(), a.dashboardCommand(), a.whereCommand(), a.historyCommand(), a.showCommand(),
 		a.commitsCommand(), a.hostsCommand(), a.logsCommand(), a.auditCommand(), a.doctorCommand())
 	group("Intervene:", slices.Concat([]*cobra.Command{a.rollbackCommand(), a.approveCommand()}, a.steerCommands(),

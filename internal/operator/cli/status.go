@@ -164,6 +164,9 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 	} else if r != nil {
 		t.addf("Rollout", "%s. %s", r.Id, waveLine(r))
 	}
+	if s.Hotfix != "" {
+		t.add("Hotfix", s.Hotfix)
+	}
 	addPins(t, s.Pins)
 	if s.Excluded != nil {
 		t.add("Excluded", diagnosis.Names(s.Excluded))

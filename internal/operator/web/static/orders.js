@@ -89,6 +89,10 @@ const orders = {
     explain: () => ['Rollouts may start again, and commits that have been waiting will ship.',
       'If a commit was rolled back, merge its fix or its revert first. Otherwise the thaw is refused.'],
   },
+  endHotfix: {
+    label: 'End the hotfix', method: 'Hotfix', role: 'ROLE_ADMIN', request: ({service, hotfix}) => ({service, hotfix, end: true}),
+    explain: () => ['If it has yet to ship, it is called off. Otherwise the next commit replaces it, even if that lacks its change.'],
+  },
   unpin: {
     label: 'Unpin', method: 'Unpin', request: ({service, pin}) => ({service, pin}), outcome: ({hosts}) => hosts,
     explain: ({hosts}) => [`This lets ${hosts} go to the stable release, as soon as no rollout is running, and follow rollouts again.`],
@@ -142,7 +146,7 @@ const unattended = new Set();
 
 export function askForReason(button) {
   const order = orders[button.dataset.order], subject = JSON.parse(button.dataset.subject);
-  const name = `${order.label}${order.method === 'LiftBar' || order.method === 'Approve' ? ' for' : ''} ${subject.service ?? subject.controller ?? subject.host}`;
+  const name = `${order.label}${['LiftBar', 'Approve', 'Hotfix'].includes(order.method) ? ' for' : ''} ${subject.service ?? subject.controller ?? subject.host}`;
   pending = {name, method: order.method, request: {key: crypto.randomUUID(), ...order.request(subject)}};
   show($('confirm-title'), `${name}?`);
   show($('confirm-text'), order.explain(subject).map(paragraph => h('p', paragraph)));

@@ -29,7 +29,7 @@ export function servicePage({status, problems, rollout, detail, shipped, now}) {
   return [top, notes, progressCard(status), stagesCard(status, detail, now), commits, h('div.columns',
     h('div', troubledCard(status, detail), mapCard(status), plotCard(shipped, detail.commits, status.stages[0]), missing,
       barsCard(service, detail.barred)),
-    h('div', story, pinsCard(service, status.pins), canariesCard(status.canaries, now), history, bytesCard(status)))];
+    h('div', story, hotfixCard(status), pinsCard(service, status.pins), canariesCard(status.canaries, now), history, bytesCard(status)))];
 }
 
 function missingDetail({unread, overdue, error}) {
@@ -185,6 +185,9 @@ const canariesCard = (canaries, now) => canaries && card('Canaries',
     run.group, [run.commit ? commitLink(run.commit) : 'The stable build', h('span.why.quiet', partInTrial(run))],
     duration(elapsed(run.started, now)),
     badge(run.opened ? canaryResults[run.result] : ['idle', 'Fetching'])])) : h('p.quiet', 'No build is being tried.'));
+
+const hotfixCard = ({service, hotfix, hotfixId}) => hotfix && h('div', {id: 'hotfix'}, card('Hotfix', null,
+  h('p', `${hotfix}.`), hotfixId && orderButton('endHotfix', {service, hotfix: hotfixId})));
 
 const pinsCard = (service, pins) => pins.length > 0 && h('div', {id: 'pins'}, card('Pinned hosts', 'Rollouts neither reach nor count them',
   table(['Hosts', 'Kept on', 'Why', ''], pins.map(pin => [
