@@ -58,3 +58,5 @@ Each row is `explore --with outages --without canaries,stages,untidy-git,setting
 
 **What it costs.** A sound build that exits by itself in its first ten seconds, as when its database restarts just then, loses that rollout in a service of under 200 hosts. It is not barred, and the train tries again.
 A crash that only a request brings out is barred by its second rollout, so it has traffic twice where it had it three times. A build that fails its health check, crashes later, or runs out of memory still gets three tries.
+
+**After a reboot the rule is off,** until a good release has served on that host. A program that starts with its host often exits because what it needs is not up yet, and among fewer than 200 hosts that cost a sound rollout.

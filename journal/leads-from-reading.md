@@ -5,7 +5,14 @@ A second reader (a model) read 4f4378ec to 9a75fb93, and ran nothing. The other 
 | Where | What may go wrong |
 |---|---|
 
-## Seeds of `explore` that fail, and are not explained for certain
+## Two seeds of `explore` that failed for a long time
 
-- `explore --days --seed 9203` reports that a commit never arrives. The model's operator gives only `approve --build`, while new settings wait for a plain `approve`, as the refusal says. So the fault is probably the model's.
-- `explore --with outages --seed 9450032` reported P4 at commit a267e5a6. A stop-first host on a very slow link starts its last good build after 4.95 s of asking by the checker's count, and the checker wants 5 s. The host and the checker seem to count from different moments.
+- `explore --days --seed 9203` reported that a commit never arrives. The model's operator only ever approved the newest rollout's build, while `status` asked first for a plain `approve` of new settings, and then for one that named an earlier build.
+  It now does as `status` says, and the seed passes. The product was right.
+- `explore --with outages --seed 9450032` reported P4. The first guess was that the checker counted wrongly. But a stop-first host on a slow link had used a permit for its stand-in to stop its program, and asked for nothing during those two seconds.
+  It then counted them as time in which it had asked in vain. The wait now runs from its next ask.
+
+## Two checkers that looked loose
+
+- `has_baked` in the fleet's check accepts a bake that began before the rollout, if the same build then ran without a break until its host went down during the rollout. The product counts such a program's health in the same way without a reboot, so nothing was changed.
+- The lab lets an excluded host that has been away either count or not, since it cannot see the moment at which the exclusion ended. So it would miss an exclusion that fails to end. It still demands a bake of every host that a success counts.

@@ -50,6 +50,7 @@ type failures struct {
 	lost              []*api.Program // programs that died with their supervisor, and are not yet counted
 	temporaryFallback temporaryFallback
 	hostLoss          hostLoss
+	goodHasServed     bool // since the agent started, a release other than a candidate has served well
 }
 
 // A hostError is a failure that the host caused. It delays the release, and does not count against it.
@@ -214,12 +215,13 @@ func (f *failures) strike(r *api.Release, p *api.Program, why string) {
 
 // crashedYoung reports whether a candidate's failure is one after which it gets no more clients. It must have crashed by itself
 // soon after it got ready, and the host must be able to take its second look beside the fallback. Any other failure may be an accident,
-// which must not cost a sound rollout this host. Canaries leave the decision to a trial. See journal/crashing-builds.md.
+// which must not cost a sound rollout this host. So may any crash before a good release has served here, since after a reboot what
+// programs need may not be up yet. Canaries leave the decision to a trial. See journal/crashing-builds.md.
 func (f *failures) crashedYoung(p *api.Program) bool {
 	young := p.ReadyNs != 0 && time.Duration(p.FaultNs-p.ReadyNs) < youngFor
 	inWave := f.isCandidate(p) && !fleet.IsCanaryGroup(f.assigned.Group)
 	fallback := f.assigned.Fallback
-	return p.ByItself && young && inWave && fallback != nil && !runs(p, fallback) && !f.lacks(fallback) && f.canWatch()
+	return p.ByItself && young && inWave && f.goodHasServed && fallback != nil && !runs(p, fallback) && !f.lacks(fallback) && f.canWatch()
 }
 
 func (f *failures) noteHostError(r *api.Release, why string) {
@@ -238,6 +240,7 @@ func (f *failures) noteHostError(r *api.Release, why string) {
 
 // noteServing forgets the past failures of a release that is now serving well.
 func (f *failures) noteServing(r *api.Release, p *api.Program) {
+	f.goodHasServed = f.goodHasServed || !f.isCandidate(p)
 	if !f.owesFallbackCheck() { // The errors of a spare program are counted until there is an answer.
 		f.hostError = hostError{}
 	}

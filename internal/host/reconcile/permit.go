@@ -64,8 +64,10 @@ type permits struct {
 	wasServed bool // at the last step
 	// resumedAt is when the host came out of its last short stall while it was cut off, or zero.
 	resumedAt time.Duration
-	// standInUntil is until when the latest permit for the stand-in counts as proof that the host is not cut off.
-	standInUntil time.Duration
+	// standInUntil is until when the latest permit for the stand-in counts as proof that the host is not cut off. A host that
+	// uses the permit asks nothing meanwhile, so a late next ask puts that off. standInIsFresh is true until that ask.
+	standInUntil   time.Duration
+	standInIsFresh bool
 	// revoked are the releases that the leader has said it is about to take away, and revokedUntil is how long the host goes by that.
 	revoked      []string
 	revokedUntil time.Duration
@@ -125,6 +127,10 @@ func (p *permits) ask(r *api.Release) {
 		p.waiting = true
 		p.inVainSince, p.downSince = p.now, p.now
 	}
+	if p.standInIsFresh && p.standInPermitted() {
+		p.standInUntil = max(p.standInUntil, p.now+fleet.CutOffAfter-askAgainUnanswered)
+	}
+	p.standInIsFresh = false
 	extended := p.roundTrip >= fleet.ExtendPermitsAfter || p.now-p.inVainSince >= fleet.ExtendPermitsAfter
 	activation := func(r *api.Release) *api.Activation {
 		return &api.Activation{
@@ -192,7 +198,7 @@ func (p *permits) reviewAnswer(a *ask) {
 	}
 	p.noteRevoked()
 	if _, ok := p.heldPermit(a.standIn); ok {
-		p.standInUntil = p.now + fleet.CutOffAfter
+		p.standInUntil, p.standInIsFresh = p.now+fleet.CutOffAfter, true
 	}
 
 	switch {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/lab/day"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/told"
@@ -284,12 +285,27 @@ func (d *dayRun) evening() {
 		if stages := d.service().Stages; d.service().Running() == nil && len(stages[len(stages)-1].Waiting) > 0 {
 			d.play(day.Step{Pause: time.Second, Act: day.ApproveBuild})
 		}
+		d.approveAsStatusAsks()
 		return !slices.ContainsFunc(d.hosts, func(h *host) bool { return h.serving().GetRelease().GetBuild() != d.source.tree().id })
 	}
 	if !d.waitUntil(30*time.Minute, arrived) && !d.failed() {
 		d.violate("commit-never-arrives", "%s is not on every host, and the service waits for %q", d.source.head.id, d.Log.Leader().Status(serviceName).WaitingFor)
 	}
 	d.play(day.Step{Pause: time.Second, Act: day.Rest})
+}
+
+// approveAsStatusAsks gives the approvals that naming the newest build does not: of new settings, and of an earlier build.
+func (d *dayRun) approveAsStatusAsks() {
+	waitingFor, rollouts := d.Log.Leader().Status(serviceName).WaitingFor, d.service().Rollouts
+	named := slices.IndexFunc(rollouts, func(r *api.Rollout) bool {
+		return strings.HasSuffix(waitingFor, "gets build "+fleet.Short(r.Release.Build))
+	})
+	switch {
+	case strings.Contains(waitingFor, "gets new settings"):
+		d.play(day.Step{Pause: time.Second, Act: day.Approve})
+	case strings.Contains(waitingFor, "an approval that names its build") && named >= 0:
+		d.play(day.Step{Pause: time.Second, Act: day.ApproveBuild, Choice: len(rollouts) - 1 - named})
+	}
 }
 
 func (d *dayRun) reportViolations() {
