@@ -57,6 +57,7 @@ const (
 	RollbackSecret    Act = "fleetwave rollback --secret"
 	Approve           Act = "fleetwave approve"
 	ApproveBuild      Act = "fleetwave approve --build"
+	ApproveForLast    Act = "fleetwave approve --build --stage, for the last stage"
 	ApproveRollout    Act = "fleetwave approve --rollout"
 	Pause             Act = "fleetwave pause"
 	Resume            Act = "fleetwave resume"

@@ -203,6 +203,9 @@ func (t *Team) request(step Step, sight Sight) told.Request {
 		return about(stage, &api.ApproveRequest{Service: service})
 	case ApproveBuild:
 		return about(stage, &api.ApproveRequest{Service: service, Build: rollout.GetRelease().GetBuild()})
+	case ApproveForLast:
+		last := Choose(sight.Service.GetService().GetStages(), 0).GetName()
+		return about(last, &api.ApproveRequest{Service: service, Build: rollout.GetRelease().GetBuild(), Stage: last})
 	case ApproveRollout:
 		return about(stage, &api.ApproveRequest{Service: service, Rollout: rollout.GetId()})
 	case Pause, Resume, Promote, Abort:

@@ -304,7 +304,8 @@ func (d *dayRun) approveAsStatusAsks() {
 	case strings.Contains(waitingFor, "gets new settings"):
 		d.play(day.Step{Pause: time.Second, Act: day.Approve})
 	case strings.Contains(waitingFor, "an approval that names its build") && named >= 0:
-		d.play(day.Step{Pause: time.Second, Act: day.ApproveBuild, Choice: len(rollouts) - 1 - named})
+		choice := len(rollouts) - 1 - named
+		d.play(day.Step{Pause: time.Second, Act: day.ApproveBuild, Choice: choice}, day.Step{Act: day.ApproveForLast, Choice: choice})
 	}
 }
 
