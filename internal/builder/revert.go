@@ -57,7 +57,8 @@ var serverMessage = regexp.MustCompile(`remote: .*`)
 func (b *builder) keepReverting(ctx context.Context) {
 	failures := retryLog{log: b.log, what: "reverting culprits"}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
-		job, err := call(ctx, b.controllers.ClaimRevert, &api.ClaimRevertRequest{Branches: b.branches()})
+		job, err := call(ctx, b.controllers.ClaimRevert, &api.ClaimRevertRequest{Branches: b.reports.Shorten(b.branches())})
+		b.reports.Answered(job.GetReadList())
 		pause = idleGap
 		if job.GetCulprit() != nil {
 			if err = b.runRevert(ctx, job); err == nil {

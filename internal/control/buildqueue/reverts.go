@@ -2,6 +2,7 @@ package buildqueue
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,8 +15,12 @@ import (
 // in each other's way. It is harmless if they do: git accepts one push, and the other builder then finds that revert.
 func (q *Queue) ClaimRevert(at *api.Stamp, builder string) *api.RevertJob {
 	now := fleet.Millis(at.FleetMs)
+	maps.DeleteFunc(q.reverting, func(service string, claim *Claim) bool {
+		svc, err := q.state.Service(service)
+		return (claim.Builder == builder || claim.expires <= now) && (err != nil || !q.hasCulprits(svc))
+	})
 	// Services take turns, so that a repository which cannot be reached holds up no other.
-	services := q.state.Services()
+	services := slices.Clone(q.toRevert.Of(q.state, q.hasCulprits))
 	slices.SortStableFunc(services, func(a, b *state.Service) int { return cmp.Compare(q.lastRevert(a), q.lastRevert(b)) })
 	for _, svc := range services {
 		if claim := q.reverting[svc.Name()]; claim != nil && claim.Builder != builder && claim.expires > now {
@@ -34,6 +39,8 @@ func (q *Queue) ClaimRevert(at *api.Stamp, builder string) *api.RevertJob {
 	}
 	return nil
 }
+
+func (q *Queue) hasCulprits(svc *state.Service) bool { return len(q.backlogOf(svc).toRevert) > 0 }
 
 func (q *Queue) lastRevert(svc *state.Service) time.Duration {
 	return cmp.Or(q.reverting[svc.Name()], &Claim{}).Since

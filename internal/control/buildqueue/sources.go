@@ -43,21 +43,29 @@ func (q *Queue) NoteBranches(at *api.Stamp, builder string, report *api.ClaimCom
 	maps.DeleteFunc(q.setbacks, func(_ string, old setbacks) bool { return now > old.at+builderSilence })
 	q.jobsOf[builder] = int(report.Jobs)
 	q.setbacks[builder] = setbacks{report.Setbacks, report.RevertSetbacks, now}
-	for _, svc := range q.state.Services() {
-		if ago, read := report.ReadMsAgo[svc.Name()]; read {
-			q.branchRead[svc.Name()] = max(q.branchRead[svc.Name()], now-fleet.Millis(ago))
-		}
-		// One builder's error stays until that builder clears it or falls silent. Otherwise the status would alternate
-		// between the builders' reports.
-		if old := q.sourceErrors[svc.Name()]; old.builder == builder || old.message == "" || now > old.at+builderSilence {
-			q.sourceErrors[svc.Name()] = sourceError{builder, fleet.Line(report.Unreadable[svc.Name()], maxSourceErrorBytes), now}
+	q.reads.note(now, builder, report, q.exists)
+
+	// One builder's error stays until that builder clears it or falls silent. Otherwise the status would alternate
+	// between the builders' reports.
+	maps.DeleteFunc(q.sourceErrors, func(_ string, old sourceError) bool { return old.builder == builder || now > old.at+builderSilence })
+	for service, why := range report.Unreadable {
+		if q.sourceErrors[service].message == "" && q.exists(service) {
+			q.sourceErrors[service] = sourceError{builder, fleet.Line(why, maxSourceErrorBytes), now}
 		}
 	}
 }
 
+func (q *Queue) exists(service string) bool {
+	_, err := q.state.Service(service)
+	return err == nil
+}
+
+// ReadList returns the list of services that a builder need not name again, or zero.
+func (q *Queue) ReadList(builder string) uint64 { return q.reads.lists[builder].id }
+
 // BranchReadMsAgo returns how long ago the service's head was last known to be the tip of its branch, or nil if it has not been.
 func (q *Queue) BranchReadMsAgo(at *api.Stamp, svc *state.Service) *int64 {
-	if read, ok := q.branchRead[svc.Name()]; ok {
+	if read, ok := q.reads.of(svc.Name()); ok {
 		return new(at.FleetMs - read.Milliseconds())
 	}
 	return nil
@@ -111,12 +119,15 @@ func (q *Queue) WhyUnreverted(now time.Duration, svc *state.Service, only *api.C
 func (q *Queue) explainSetback(
 	now time.Duration, svc *state.Service, only *api.Commit, cannot string, wanted func(*api.Commit) bool, pick func(setbacks) *api.Setback,
 ) string {
-	for _, builder := range slices.Sorted(maps.Keys(q.setbacks)) {
-		said := q.setbacks[builder]
-		last := pick(said)
-		if last.GetCount() < 2 || now > said.at+builderSilence {
-			continue
+	var troubled []string
+	for builder, said := range q.setbacks {
+		if pick(said).GetCount() >= 2 && now <= said.at+builderSilence {
+			troubled = append(troubled, builder)
 		}
+	}
+	slices.Sort(troubled)
+	for _, builder := range troubled {
+		last := pick(q.setbacks[builder])
 		if c := svc.CommitByID(last.Commit); c != nil && wanted(c) && cmp.Or(only, c).Id == c.Id {
 			return builder + cannot + fleet.Short(c.Id) + ": " + fleet.Line(last.Reason, maxSourceErrorBytes)
 		}

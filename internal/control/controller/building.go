@@ -29,21 +29,25 @@ func (building) FinishCommit(ctx context.Context, req *api.FinishCommitRequest) 
 func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*api.ClaimCommitResponse, error) {
 	t := termOf(ctx)
 	var claim *api.ClaimCommitResponse
+	var readList uint64
 	waiting, cancel := context.WithTimeout(ctx, claimWait)
 	defer cancel()
 	noteBranches := sync.OnceFunc(func() {
 		t.leader.NoteBranches(t.machine.now(), caller(ctx).Name, req)
 		t.buildersLack[caller(ctx).Name] = fleet.Line(req.Lacks, fleet.MaxTroubleBytes)
+		readList = t.leader.ReadList(caller(ctx).Name)
 	})
 	err := t.await(waiting, func() bool {
 		noteBranches()
 		claim = t.leader.Claim(t.machine.now(), caller(ctx).Name)
-		return claim != nil
+		return claim != nil || readList != req.ReadList // A new leader needs the whole report at once.
 	})
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return nil, refusal(err)
 	}
-	return cmp.Or(claim, &api.ClaimCommitResponse{}), nil
+	claim = cmp.Or(claim, &api.ClaimCommitResponse{})
+	claim.ReadList = readList
+	return claim, nil
 }
 
 func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*api.ExtendClaimResponse, error) {
@@ -70,8 +74,10 @@ func (building) ClaimRevert(ctx context.Context, req *api.ClaimRevertRequest) (*
 	waiting, cancel := context.WithTimeout(ctx, claimWait)
 	defer cancel()
 	var job *api.RevertJob
+	var readList uint64
 	noteBranches := sync.OnceFunc(func() {
 		t.leader.NoteBranches(t.machine.now(), caller(ctx).Name, cmp.Or(req.Branches, &api.ClaimCommitRequest{}))
+		readList = t.leader.ReadList(caller(ctx).Name)
 	})
 	err := t.await(waiting, func() bool {
 		noteBranches()
@@ -79,12 +85,14 @@ func (building) ClaimRevert(ctx context.Context, req *api.ClaimRevertRequest) (*
 		if job != nil {
 			job.Later = commitsAfter(t, job)
 		}
-		return job != nil
+		return job != nil || readList != req.Branches.GetReadList()
 	})
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return nil, refusal(err)
 	}
-	return cmp.Or(job, &api.RevertJob{}), nil
+	job = cmp.Or(job, &api.RevertJob{})
+	job.ReadList = readList
+	return job, nil
 }
 
 // commitsAfter returns the ids of the commits that have followed a job's culprit on the branch.

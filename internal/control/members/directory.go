@@ -235,15 +235,11 @@ func (reg Editor) FollowNodes(changed schema.Changed) {
 	if slices.Contains(changed.Fleet, "member_list") || slices.Contains(changed.Fleet, "key_records") {
 		reg.revoked = newRevocations(reg.Data())
 	}
-	if slices.Contains(changed.Fleet, "receipts") {
-		reg.IndexReceipts()
-	}
 }
 
 // Reindex makes the lookups into the fleet's own records anew, after any of those may have been changed.
 func (reg Editor) Reindex() {
 	reg.revoked = newRevocations(reg.Data())
-	reg.IndexReceipts()
 }
 
 // CopyNodesOf replaces the nodes by those of another registry, which shares nothing with this one that either may change.

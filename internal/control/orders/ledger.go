@@ -15,18 +15,12 @@ import (
 
 // A Ledger is the fleet's own part of the replicated state. Every other part of the state reads the time from it, and writes to its audit record.
 type Ledger struct {
-	data *api.Snapshot
-	// receipts indexes those in data.
-	receipts    map[receiptKey]*api.OrderReceipt
+	data        *api.Snapshot
 	recordsMade uint64
 }
 
 // NewLedger takes over a snapshot.
-func NewLedger(data *api.Snapshot) *Ledger {
-	l := &Ledger{data: data}
-	l.IndexReceipts()
-	return l
-}
+func NewLedger(data *api.Snapshot) *Ledger { return &Ledger{data: data} }
 
 // CloneData replaces Data by a deep copy, in which any message may then be changed.
 func (l *Ledger) CloneData() { l.data = proto.CloneOf(l.data) }

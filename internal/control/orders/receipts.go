@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"hash/crc32"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,19 +25,17 @@ const (
 	maxOrderNameBytes = 200
 )
 
-type receiptKey struct{ by, key string }
-
 // Receipts returns the receipts of the orders that have had a key, with that of one author first. They must not be changed.
 func (l *Ledger) Receipts(by, key string) (receipts []*api.OrderReceipt) {
 	if key == "" {
 		return nil
 	}
-	if own := l.receipts[receiptKey{by, key}]; own != nil {
-		receipts = append(receipts, own)
-	}
 	for _, r := range l.data.Receipts {
-		// That one author was denied says nothing of another.
-		if r.Key == key && r.By != by && (r.Rejection == "" || rejection.Kind(r.RejectionKind) != rejection.Denied) {
+		switch {
+		case r.Key != key:
+		case r.By == by:
+			receipts = slices.Insert(receipts, 0, r)
+		case r.Rejection == "" || rejection.Kind(r.RejectionKind) != rejection.Denied: // That one author was denied says nothing of another.
 			receipts = append(receipts, r)
 		}
 	}
@@ -182,23 +181,13 @@ func kindOf(cmd *api.Command) protoreflect.FieldDescriptor {
 // KeepReceipt keeps a completed receipt under its key, and forgets the oldest if there are too many.
 func (l *Ledger) KeepReceipt(r *api.OrderReceipt) {
 	r.FleetMs = l.data.Now.FleetMs
-	l.receipts[receiptKey{r.By, r.Key}] = r
 	l.data.Receipts = append(l.data.Receipts, r)
 	for len(l.data.Receipts) > keptReceipts {
 		oldest := l.data.Receipts[0]
 		if l.FleetTime() < fleet.Millis(oldest.FleetMs)+keptReceiptsFor && len(l.data.Receipts) <= maxReceipts {
 			break
 		}
-		delete(l.receipts, receiptKey{oldest.By, oldest.Key})
 		l.data.Receipts = l.data.Receipts[1:]
-	}
-}
-
-// IndexReceipts must follow any change to the receipts that the ledger has not made itself.
-func (l *Ledger) IndexReceipts() {
-	l.receipts = make(map[receiptKey]*api.OrderReceipt, len(l.data.Receipts))
-	for _, r := range l.data.Receipts {
-		l.receipts[receiptKey{r.By, r.Key}] = r
 	}
 }
 

@@ -30,6 +30,7 @@ type fakeBuilder struct {
 	dir string
 	// branches is what it says of the services' branches, all of which it has just read.
 	branches atomic.Pointer[api.ClaimCommitRequest]
+	reports  client.Branches
 	claiming sync.Mutex
 }
 
@@ -76,14 +77,16 @@ func (b *fakeBuilder) keepListing(ctx context.Context) {
 
 func (b *fakeBuilder) keepAskingForReverts(ctx context.Context) {
 	for wait.Sleep(ctx, listEvery) {
-		_, _ = b.ClaimRevert(ctx, &api.ClaimRevertRequest{Branches: b.branches.Load()}) // No commit is bad.
+		job, _ := b.ClaimRevert(ctx, &api.ClaimRevertRequest{Branches: b.reports.Shorten(b.branches.Load())}) // No commit is bad.
+		b.reports.Answered(job.GetReadList())
 	}
 }
 
 func (b *fakeBuilder) keepBuilding(ctx context.Context, output string) {
 	for ctx.Err() == nil {
 		b.claiming.Lock()
-		job, err := b.ClaimCommit(ctx, b.branches.Load())
+		job, err := b.ClaimCommit(ctx, b.reports.Shorten(b.branches.Load()))
+		b.reports.Answered(job.GetReadList())
 		b.claiming.Unlock()
 		if err == nil && job.Service != nil {
 			err = b.build(ctx, job, output)

@@ -124,13 +124,9 @@ func (c Config) lacks(phase string) string {
 }
 
 // noteIdleLeader holds the busiest controller to the targets for an idle leader.
-func (p *Phase) noteIdleLeader(hasBuilders bool) {
-	mostMbit := 2.0
-	if hasBuilders { // Each keeps saying when it has read every branch.
-		mostMbit = 0
-	}
+func (p *Phase) noteIdleLeader() {
 	p.note("cores that the leader uses", p.Load.Controller.MeanCores, 0.3)
-	p.note("Mbit/s that it receives and sends", p.Load.ControllerMbit, mostMbit)
+	p.note("Mbit/s that it receives and sends", p.Load.ControllerMbit, 2)
 	p.note("MB of memory in the largest controller", p.Load.Controller.PeakMB, 8000)
 }
 
@@ -189,7 +185,7 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 		p.Load = w.measure(ctx, p.Name, &t.watchers, func() { err = phase.run(ctx, p) })
 		p.Seconds = time.Since(began).Seconds()
 		if p.Name == "idle" {
-			p.noteIdleLeader(cfg.Services > 0)
+			p.noteIdleLeader()
 		}
 		p.print(cfg.Progress)
 		result.Phases = append(result.Phases, p)
