@@ -8955,9 +8955,14 @@ type ClaimCommitRequest struct {
 	// What this builder lacks for keeping services' builds apart, and how to mend that.
 	Lacks string `protobuf:"bytes,5,opt,name=lacks,proto3" json:"lacks,omitempty"`
 	// How many builds it runs at once. A builder of 0.4.0 does not say.
-	Jobs          uint32 `protobuf:"varint,9100,opt,name=jobs,proto3" json:"jobs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Jobs uint32 `protobuf:"varint,9100,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	// Stands for the names of all the services whose branches this builder has read, if those are many.
+	ReadList uint64 `protobuf:"fixed64,10200,opt,name=read_list,json=readList,proto3" json:"read_list,omitempty"`
+	// If set, read_ms_ago has only the exceptions, and the others of that list were read at most this long ago. The list must be one that
+	// the last answer has named.
+	OthersReadMsAgo *int64 `protobuf:"varint,10201,opt,name=others_read_ms_ago,json=othersReadMsAgo,proto3,oneof" json:"others_read_ms_ago,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClaimCommitRequest) Reset() {
@@ -9028,6 +9033,20 @@ func (x *ClaimCommitRequest) GetLacks() string {
 func (x *ClaimCommitRequest) GetJobs() uint32 {
 	if x != nil {
 		return x.Jobs
+	}
+	return 0
+}
+
+func (x *ClaimCommitRequest) GetReadList() uint64 {
+	if x != nil {
+		return x.ReadList
+	}
+	return 0
+}
+
+func (x *ClaimCommitRequest) GetOthersReadMsAgo() int64 {
+	if x != nil && x.OthersReadMsAgo != nil {
+		return *x.OthersReadMsAgo
 	}
 	return 0
 }
@@ -9123,8 +9142,10 @@ type ClaimCommitResponse struct {
 	Job string `protobuf:"bytes,521,opt,name=job,proto3" json:"job,omitempty"`
 	// The builds must not use the cache that builders share, since a wrong entry there would fail a sound commit on every builder.
 	WithoutSharedCache bool `protobuf:"varint,9500,opt,name=without_shared_cache,json=withoutSharedCache,proto3" json:"without_shared_cache,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The builder's read_list that this leader knows. It is set even if there was nothing to do.
+	ReadList      uint64 `protobuf:"fixed64,10200,opt,name=read_list,json=readList,proto3" json:"read_list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimCommitResponse) Reset() {
@@ -9226,6 +9247,13 @@ func (x *ClaimCommitResponse) GetWithoutSharedCache() bool {
 		return x.WithoutSharedCache
 	}
 	return false
+}
+
+func (x *ClaimCommitResponse) GetReadList() uint64 {
+	if x != nil {
+		return x.ReadList
+	}
+	return 0
 }
 
 // What one commit did to a branch.
@@ -9352,7 +9380,9 @@ type RevertJob struct {
 	// Set if the revert is to be proposed: the branch for it, and what has been pushed there so far.
 	Proposal *Proposal `protobuf:"bytes,250,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	// The revert may be pushed only while the branch has no change after the last of `later`, since only those have been tried as its fix.
-	OntoTriedTip  bool `protobuf:"varint,8600,opt,name=onto_tried_tip,json=ontoTriedTip,proto3" json:"onto_tried_tip,omitempty"`
+	OntoTriedTip bool `protobuf:"varint,8600,opt,name=onto_tried_tip,json=ontoTriedTip,proto3" json:"onto_tried_tip,omitempty"`
+	// As in ClaimCommitResponse.
+	ReadList      uint64 `protobuf:"fixed64,10200,opt,name=read_list,json=readList,proto3" json:"read_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9479,6 +9509,13 @@ func (x *RevertJob) GetOntoTriedTip() bool {
 		return x.OntoTriedTip
 	}
 	return false
+}
+
+func (x *RevertJob) GetReadList() uint64 {
+	if x != nil {
+		return x.ReadList
+	}
+	return 0
 }
 
 type FinishRevertRequest struct {
@@ -10706,7 +10743,7 @@ const file_control_proto_rawDesc = "" +
 	"\apartial\x18\xf8\x05 \x01(\bR\apartial\x12\x19\n" +
 	"\adoubted\x18\xf9\x05 \x01(\bR\adoubted\x12\x11\n" +
 	"\x03tip\x18\x98C \x01(\tR\x03tip\x12&\n" +
-	"\x0ereading_digest\x18\x9c1 \x01(\tR\rreadingDigest\"\xb8\x05\n" +
+	"\x0ereading_digest\x18\x9c1 \x01(\tR\rreadingDigest\"\xa0\x06\n" +
 	"\x12ClaimCommitRequest\x12P\n" +
 	"\n" +
 	"unreadable\x18\x01 \x03(\v20.fleetwave.v1.ClaimCommitRequest.UnreadableEntryR\n" +
@@ -10715,7 +10752,9 @@ const file_control_proto_rawDesc = "" +
 	"\bsetbacks\x18\x03 \x03(\v2..fleetwave.v1.ClaimCommitRequest.SetbacksEntryR\bsetbacks\x12]\n" +
 	"\x0frevert_setbacks\x18\x04 \x03(\v24.fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntryR\x0erevertSetbacks\x12\x14\n" +
 	"\x05lacks\x18\x05 \x01(\tR\x05lacks\x12\x13\n" +
-	"\x04jobs\x18\x8cG \x01(\rR\x04jobs\x1a=\n" +
+	"\x04jobs\x18\x8cG \x01(\rR\x04jobs\x12\x1c\n" +
+	"\tread_list\x18\xd8O \x01(\x06R\breadList\x121\n" +
+	"\x12others_read_ms_ago\x18\xd9O \x01(\x03H\x00R\x0fothersReadMsAgo\x88\x01\x01\x1a=\n" +
 	"\x0fUnreadableEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
@@ -10727,13 +10766,14 @@ const file_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x15.fleetwave.v1.SetbackR\x05value:\x028\x01\x1aX\n" +
 	"\x13RevertSetbacksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.fleetwave.v1.SetbackR\x05value:\x028\x01\"n\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.fleetwave.v1.SetbackR\x05value:\x028\x01B\x15\n" +
+	"\x13_others_read_ms_ago\"n\n" +
 	"\aSetback\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
-	"backoff_ms\x18\x04 \x01(\x03R\tbackoffMs\"\xc6\x03\n" +
+	"backoff_ms\x18\x04 \x01(\x03R\tbackoffMs\"\xe4\x03\n" +
 	"\x13ClaimCommitResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12)\n" +
@@ -10744,12 +10784,13 @@ const file_control_proto_rawDesc = "" +
 	"\x11control_leave_out\x18\x17 \x03(\v2\x14.fleetwave.v1.ChangeR\x0fcontrolLeaveOut\x12'\n" +
 	"\x04tree\x18\x88\x04 \x01(\v2\x12.fleetwave.v1.TreeR\x04tree\x12\x11\n" +
 	"\x03job\x18\x89\x04 \x01(\tR\x03job\x121\n" +
-	"\x14without_shared_cache\x18\x9cJ \x01(\bR\x12withoutSharedCache\"8\n" +
+	"\x14without_shared_cache\x18\x9cJ \x01(\bR\x12withoutSharedCache\x12\x1c\n" +
+	"\tread_list\x18\xd8O \x01(\x06R\breadList\"8\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\tR\x06before\"R\n" +
 	"\x12ClaimRevertRequest\x12<\n" +
-	"\bbranches\x18\x01 \x01(\v2 .fleetwave.v1.ClaimCommitRequestR\bbranches\"\xf5\x03\n" +
+	"\bbranches\x18\x01 \x01(\v2 .fleetwave.v1.ClaimCommitRequestR\bbranches\"\x93\x04\n" +
 	"\tRevertJob\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12.\n" +
 	"\aculprit\x18\x02 \x01(\v2\x14.fleetwave.v1.ChangeR\aculprit\x12\x18\n" +
@@ -10768,7 +10809,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"late_fixes\x18\t \x03(\tB\x02\x18\x01R\tlateFixes\x123\n" +
 	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\x12%\n" +
-	"\x0eonto_tried_tip\x18\x98C \x01(\bR\fontoTriedTip\"\x9b\x02\n" +
+	"\x0eonto_tried_tip\x18\x98C \x01(\bR\fontoTriedTip\x12\x1c\n" +
+	"\tread_list\x18\xd8O \x01(\x06R\breadList\"\x9b\x02\n" +
 	"\x13FinishRevertRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\aculprit\x18\x02 \x01(\tR\aculprit\x12\x16\n" +
@@ -11364,6 +11406,7 @@ func file_control_proto_init() {
 		(*FindTargetRequest_Thaw)(nil),
 		(*FindTargetRequest_LiftBar)(nil),
 	}
+	file_control_proto_msgTypes[105].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
