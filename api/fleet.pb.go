@@ -1196,6 +1196,8 @@ type Node struct {
 	KeySerial uint64 `protobuf:"varint,23,opt,name=key_serial,json=keySerial,proto3" json:"key_serial,omitempty"`
 	// The version of this record with which an operator last changed a host's labels, or zero. Certificates have it too.
 	LabelsVersion uint64 `protobuf:"varint,580,opt,name=labels_version,json=labelsVersion,proto3" json:"labels_version,omitempty"`
+	// Set while an operator wants the host's programs stopped.
+	Drain         *HostDrain `protobuf:"bytes,10500,opt,name=drain,proto3" json:"drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1361,6 +1363,13 @@ func (x *Node) GetLabelsVersion() uint64 {
 		return x.LabelsVersion
 	}
 	return 0
+}
+
+func (x *Node) GetDrain() *HostDrain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
 }
 
 type Scope struct {
@@ -2570,8 +2579,10 @@ type Run struct {
 	// A container's file states SIGTERM, which is also the default. The image's own stop signal is then not used.
 	StopSignalStated bool     `protobuf:"varint,700,opt,name=stop_signal_stated,json=stopSignalStated,proto3" json:"stop_signal_stated,omitempty"`
 	Home             Run_Home `protobuf:"varint,8100,opt,name=home,proto3,enum=fleetwave.v1.Run_Home" json:"home,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent unless the front tells load balancers whether to send clients.
+	Advertise     *Advertise `protobuf:"bytes,10500,opt,name=advertise,proto3" json:"advertise,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -2763,6 +2774,13 @@ func (x *Run) GetHome() Run_Home {
 		return x.Home
 	}
 	return Run_HOME_UNSPECIFIED
+}
+
+func (x *Run) GetAdvertise() *Advertise {
+	if x != nil {
+		return x.Advertise
+	}
+	return nil
 }
 
 // A port that a program listens on besides $PORT.
@@ -3232,8 +3250,13 @@ type Policy struct {
 	IgnoreSlow *IgnoreSlow `protobuf:"bytes,9300,opt,name=ignore_slow,json=ignoreSlow,proto3" json:"ignore_slow,omitempty"`
 	// Hosts stop a program that has been rolled back before they start its successor, as if every rollback had stop_first.
 	StopFirstOnRollback bool `protobuf:"varint,8200,opt,name=stop_first_on_rollback,json=stopFirstOnRollback,proto3" json:"stop_first_on_rollback,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// By label: the most hosts with one value of it that may be switching at once.
+	MaxUnavailablePer map[string]*Amount `protobuf:"bytes,10500,rep,name=max_unavailable_per,json=maxUnavailablePer,proto3" json:"max_unavailable_per,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By label: how many hosts with each value must stay healthy. The empty label stands for the whole service. The default is one for
+	// a label of max_unavailable_per.
+	MinHealthy    map[string]uint32 `protobuf:"bytes,10501,rep,name=min_healthy,json=minHealthy,proto3" json:"min_healthy,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -3355,6 +3378,20 @@ func (x *Policy) GetStopFirstOnRollback() bool {
 		return x.StopFirstOnRollback
 	}
 	return false
+}
+
+func (x *Policy) GetMaxUnavailablePer() map[string]*Amount {
+	if x != nil {
+		return x.MaxUnavailablePer
+	}
+	return nil
+}
+
+func (x *Policy) GetMinHealthy() map[string]uint32 {
+	if x != nil {
+		return x.MinHealthy
+	}
+	return nil
 }
 
 // A number of hosts, given either as such or as a share of some whole.
@@ -4573,8 +4610,10 @@ type Goal struct {
 	// Releases with this sequence or a lower one have a home that is data, whatever they state. It is the highest number until an
 	// operator abandons the home, and zero if the service's home has never been data.
 	DataHomeThrough uint64 `protobuf:"varint,8100,opt,name=data_home_through,json=dataHomeThrough,proto3" json:"data_home_through,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent if no host's switch is deferred.
+	Deferral      *Deferral `protobuf:"bytes,10500,opt,name=deferral,proto3" json:"deferral,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Goal) Reset() {
@@ -4789,6 +4828,13 @@ func (x *Goal) GetDataHomeThrough() uint64 {
 		return x.DataHomeThrough
 	}
 	return 0
+}
+
+func (x *Goal) GetDeferral() *Deferral {
+	if x != nil {
+		return x.Deferral
+	}
+	return nil
 }
 
 type Stops struct {
@@ -7774,7 +7820,7 @@ type Round_Side struct {
 
 func (x *Round_Side) Reset() {
 	*x = Round_Side{}
-	mi := &file_fleet_proto_msgTypes[71]
+	mi := &file_fleet_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7786,7 +7832,7 @@ func (x *Round_Side) String() string {
 func (*Round_Side) ProtoMessage() {}
 
 func (x *Round_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[71]
+	mi := &file_fleet_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7862,7 +7908,7 @@ var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\ffleetwave.v1\x1a\x11commitstate.proto\"P\n" +
+	"\vfleet.proto\x12\ffleetwave.v1\x1a\x11commitstate.proto\x1a\fshards.proto\"P\n" +
 	"\x06Signed\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
@@ -7871,7 +7917,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfleet_ms\x18\x01 \x01(\x03R\afleetMs\x12 \n" +
 	"\fwall_unix_ms\x18\x02 \x01(\x03R\n" +
 	"wallUnixMs\x12\x1c\n" +
-	"\tclock_run\x18\xa8\x05 \x01(\aR\bclockRun\"\xc2\x06\n" +
+	"\tclock_run\x18\xa8\x05 \x01(\aR\bclockRun\"\xf2\x06\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x16\n" +
@@ -7896,7 +7942,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\asession\x18\x16 \x01(\v2\x15.fleetwave.v1.SessionR\asession\x12\x1d\n" +
 	"\n" +
 	"key_serial\x18\x17 \x01(\x04R\tkeySerial\x12&\n" +
-	"\x0elabels_version\x18\xc4\x04 \x01(\x04R\rlabelsVersion\x1a9\n" +
+	"\x0elabels_version\x18\xc4\x04 \x01(\x04R\rlabelsVersion\x12.\n" +
+	"\x05drain\x18\x84R \x01(\v2\x17.fleetwave.v1.HostDrainR\x05drain\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"o\n" +
@@ -8021,7 +8068,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\tdashboard\x18\x05 \x01(\tR\tdashboard\x12\x1d\n" +
 	"\n" +
 	"auto_merge\x18\x06 \x01(\tR\tautoMerge\x12$\n" +
-	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\xa1\v\n" +
+	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\xd9\v\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
 	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x128\n" +
@@ -8047,7 +8094,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\fmax_draining\x18\xed\x04 \x01(\rR\vmaxDraining\x12+\n" +
 	"\x11signal_main_first\x18\xee\x04 \x01(\bR\x0fsignalMainFirst\x12-\n" +
 	"\x12stop_signal_stated\x18\xbc\x05 \x01(\bR\x10stopSignalStated\x12+\n" +
-	"\x04home\x18\xa4? \x01(\x0e2\x16.fleetwave.v1.Run.HomeR\x04home\x1a6\n" +
+	"\x04home\x18\xa4? \x01(\x0e2\x16.fleetwave.v1.Run.HomeR\x04home\x126\n" +
+	"\tadvertise\x18\x84R \x01(\v2\x17.fleetwave.v1.AdvertiseR\tadvertise\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aS\n" +
@@ -8121,7 +8169,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.fleetwave.v1.ValuesR\x05value:\x028\x01\"\x1f\n" +
 	"\x06Values\x12\x15\n" +
-	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\x9b\x05\n" +
+	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\xdc\a\n" +
 	"\x06Policy\x12#\n" +
 	"\rwaves_percent\x18\x01 \x03(\x01R\fwavesPercent\x12\x17\n" +
 	"\abake_ms\x18\x02 \x01(\x03R\x06bakeMs\x12\x1f\n" +
@@ -8137,7 +8185,16 @@ const file_fleet_proto_rawDesc = "" +
 	"\rignore_silent\x18\xa2\x01 \x01(\v2\x1a.fleetwave.v1.IgnoreSilentR\fignoreSilent\x12:\n" +
 	"\vignore_slow\x18\xd4H \x01(\v2\x18.fleetwave.v1.IgnoreSlowR\n" +
 	"ignoreSlow\x124\n" +
-	"\x16stop_first_on_rollback\x18\x88@ \x01(\bR\x13stopFirstOnRollback\"8\n" +
+	"\x16stop_first_on_rollback\x18\x88@ \x01(\bR\x13stopFirstOnRollback\x12\\\n" +
+	"\x13max_unavailable_per\x18\x84R \x03(\v2+.fleetwave.v1.Policy.MaxUnavailablePerEntryR\x11maxUnavailablePer\x12F\n" +
+	"\vmin_healthy\x18\x85R \x03(\v2$.fleetwave.v1.Policy.MinHealthyEntryR\n" +
+	"minHealthy\x1aZ\n" +
+	"\x16MaxUnavailablePerEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.fleetwave.v1.AmountR\x05value:\x028\x01\x1a=\n" +
+	"\x0fMinHealthyEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"8\n" +
 	"\x06Amount\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\x01R\apercent\"Q\n" +
@@ -8282,7 +8339,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PRIORITY_ROLLBACK\x10\x01\x12\x11\n" +
 	"\rPRIORITY_NEXT\x10\x02\x12\x12\n" +
-	"\x0ePRIORITY_SPARE\x10\x03\"\xb7\t\n" +
+	"\x0ePRIORITY_SPARE\x10\x03\"\xec\t\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -8312,7 +8369,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05stops\x18\x802 \x01(\v2\x13.fleetwave.v1.StopsR\x05stops\x12<\n" +
 	"\x0erunning_policy\x18\x8c. \x01(\v2\x14.fleetwave.v1.PolicyR\rrunningPolicy\x120\n" +
 	"\x13running_comparisons\x18\x8d. \x01(\fR\x12runningComparisons\x12+\n" +
-	"\x11data_home_through\x18\xa4? \x01(\x04R\x0fdataHomeThrough\x1aA\n" +
+	"\x11data_home_through\x18\xa4? \x01(\x04R\x0fdataHomeThrough\x123\n" +
+	"\bdeferral\x18\x84R \x01(\v2\x16.fleetwave.v1.DeferralR\bdeferral\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
@@ -8711,7 +8769,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 18)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),               // 0: fleetwave.v1.Role
 	(Outcome)(0),            // 1: fleetwave.v1.Outcome
@@ -8799,11 +8857,16 @@ var file_fleet_proto_goTypes = []any{
 	nil,                     // 83: fleetwave.v1.Override.SecretsEntry
 	nil,                     // 84: fleetwave.v1.Health.HeadersEntry
 	nil,                     // 85: fleetwave.v1.Selector.LabelsEntry
-	nil,                     // 86: fleetwave.v1.Comparison.HeadersEntry
-	nil,                     // 87: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                     // 88: fleetwave.v1.Goal.UnchangedSinceEntry
-	(*Round_Side)(nil),      // 89: fleetwave.v1.Round.Side
-	(*CommitState)(nil),     // 90: fleetwave.v1.CommitState
+	nil,                     // 86: fleetwave.v1.Policy.MaxUnavailablePerEntry
+	nil,                     // 87: fleetwave.v1.Policy.MinHealthyEntry
+	nil,                     // 88: fleetwave.v1.Comparison.HeadersEntry
+	nil,                     // 89: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                     // 90: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Round_Side)(nil),      // 91: fleetwave.v1.Round.Side
+	(*HostDrain)(nil),       // 92: fleetwave.v1.HostDrain
+	(*Advertise)(nil),       // 93: fleetwave.v1.Advertise
+	(*Deferral)(nil),        // 94: fleetwave.v1.Deferral
+	(*CommitState)(nil),     // 95: fleetwave.v1.CommitState
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
@@ -8811,155 +8874,161 @@ var file_fleet_proto_depIdxs = []int32{
 	3,   // 2: fleetwave.v1.Node.exclusion_ends:type_name -> fleetwave.v1.Node.ExclusionEnds
 	21,  // 3: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
 	22,  // 4: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
-	0,   // 5: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	78,  // 6: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
-	20,  // 7: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	27,  // 8: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	25,  // 9: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	20,  // 10: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
-	24,  // 11: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
-	19,  // 12: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	26,  // 13: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	28,  // 14: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	32,  // 15: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	34,  // 16: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	40,  // 17: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	42,  // 18: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	30,  // 19: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	40,  // 20: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	31,  // 21: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
-	4,   // 22: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	33,  // 23: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
-	5,   // 24: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
-	5,   // 25: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
-	79,  // 26: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	80,  // 27: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	37,  // 28: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
-	6,   // 29: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	39,  // 30: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	7,   // 31: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	36,  // 32: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	8,   // 33: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	81,  // 34: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	9,   // 35: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
-	40,  // 36: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	82,  // 37: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	83,  // 38: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	84,  // 39: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	85,  // 40: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	50,  // 41: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	48,  // 42: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	46,  // 43: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	43,  // 44: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	43,  // 45: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	44,  // 46: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	45,  // 47: fleetwave.v1.Policy.ignore_slow:type_name -> fleetwave.v1.IgnoreSlow
-	43,  // 48: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	43,  // 49: fleetwave.v1.IgnoreSlow.max:type_name -> fleetwave.v1.Amount
-	40,  // 50: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	43,  // 51: fleetwave.v1.Canaries.share:type_name -> fleetwave.v1.Amount
-	19,  // 52: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	19,  // 53: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 54: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	10,  // 55: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	86,  // 56: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	87,  // 57: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
-	19,  // 58: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	19,  // 59: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	19,  // 60: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	19,  // 61: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	72,  // 62: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
-	11,  // 63: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
-	34,  // 64: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	12,  // 65: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
-	40,  // 66: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	56,  // 67: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	52,  // 68: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	52,  // 69: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	88,  // 70: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	53,  // 71: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	34,  // 72: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	48,  // 73: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	55,  // 74: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	42,  // 75: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	52,  // 76: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	52,  // 77: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	53,  // 78: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	57,  // 79: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	52,  // 80: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	52,  // 81: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	52,  // 82: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	52,  // 83: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	42,  // 84: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	19,  // 85: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	61,  // 86: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	62,  // 87: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	67,  // 88: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	60,  // 89: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
-	19,  // 90: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 91: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 92: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 93: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	19,  // 94: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	19,  // 95: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	66,  // 96: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	13,  // 97: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	19,  // 98: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	19,  // 99: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	59,  // 100: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	47,  // 101: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	71,  // 102: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	71,  // 103: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	63,  // 104: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	65,  // 105: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
-	19,  // 106: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
-	19,  // 107: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	19,  // 108: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	19,  // 109: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	69,  // 110: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	14,  // 111: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	19,  // 112: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	19,  // 113: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	19,  // 114: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	19,  // 115: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	68,  // 116: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	70,  // 117: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	71,  // 118: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	19,  // 119: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	47,  // 120: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	73,  // 121: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	75,  // 122: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	76,  // 123: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	70,  // 124: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	19,  // 125: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
-	90,  // 126: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	19,  // 127: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	19,  // 128: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	19,  // 129: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	74,  // 130: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	74,  // 131: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	74,  // 132: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	89,  // 133: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	89,  // 134: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 135: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 136: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 137: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 138: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	16,  // 139: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 140: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 141: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 142: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	38,  // 143: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	35,  // 144: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	38,  // 145: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	41,  // 146: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	72,  // 147: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 148: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	149, // [149:149] is the sub-list for method output_type
-	149, // [149:149] is the sub-list for method input_type
-	149, // [149:149] is the sub-list for extension type_name
-	149, // [149:149] is the sub-list for extension extendee
-	0,   // [0:149] is the sub-list for field type_name
+	92,  // 5: fleetwave.v1.Node.drain:type_name -> fleetwave.v1.HostDrain
+	0,   // 6: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
+	78,  // 7: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	20,  // 8: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	27,  // 9: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	25,  // 10: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	20,  // 11: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
+	24,  // 12: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
+	19,  // 13: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	26,  // 14: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	28,  // 15: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	32,  // 16: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	34,  // 17: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	40,  // 18: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	42,  // 19: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	30,  // 20: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	40,  // 21: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	31,  // 22: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	4,   // 23: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
+	33,  // 24: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	5,   // 25: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
+	5,   // 26: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
+	79,  // 27: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	80,  // 28: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	37,  // 29: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	6,   // 30: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	39,  // 31: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	7,   // 32: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	36,  // 33: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	8,   // 34: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	81,  // 35: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	9,   // 36: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
+	93,  // 37: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
+	40,  // 38: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	82,  // 39: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	83,  // 40: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	84,  // 41: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	85,  // 42: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	50,  // 43: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	48,  // 44: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	46,  // 45: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	43,  // 46: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	43,  // 47: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	44,  // 48: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	45,  // 49: fleetwave.v1.Policy.ignore_slow:type_name -> fleetwave.v1.IgnoreSlow
+	86,  // 50: fleetwave.v1.Policy.max_unavailable_per:type_name -> fleetwave.v1.Policy.MaxUnavailablePerEntry
+	87,  // 51: fleetwave.v1.Policy.min_healthy:type_name -> fleetwave.v1.Policy.MinHealthyEntry
+	43,  // 52: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	43,  // 53: fleetwave.v1.IgnoreSlow.max:type_name -> fleetwave.v1.Amount
+	40,  // 54: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	43,  // 55: fleetwave.v1.Canaries.share:type_name -> fleetwave.v1.Amount
+	19,  // 56: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	19,  // 57: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 58: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	10,  // 59: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	88,  // 60: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	89,  // 61: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	19,  // 62: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	19,  // 63: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	19,  // 64: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	19,  // 65: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	72,  // 66: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
+	11,  // 67: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
+	34,  // 68: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	12,  // 69: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
+	40,  // 70: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	56,  // 71: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	52,  // 72: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	52,  // 73: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	90,  // 74: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	53,  // 75: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	34,  // 76: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	48,  // 77: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	55,  // 78: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	42,  // 79: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	94,  // 80: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
+	52,  // 81: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	52,  // 82: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	53,  // 83: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	57,  // 84: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	52,  // 85: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	52,  // 86: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	52,  // 87: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	52,  // 88: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	42,  // 89: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	19,  // 90: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	61,  // 91: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	62,  // 92: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	67,  // 93: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	60,  // 94: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
+	19,  // 95: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 96: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 97: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 98: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	19,  // 99: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	19,  // 100: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	66,  // 101: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	13,  // 102: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	19,  // 103: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	19,  // 104: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	59,  // 105: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	47,  // 106: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	71,  // 107: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	71,  // 108: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	63,  // 109: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	65,  // 110: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
+	19,  // 111: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
+	19,  // 112: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	19,  // 113: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	19,  // 114: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	69,  // 115: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	14,  // 116: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	19,  // 117: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	19,  // 118: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	19,  // 119: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	19,  // 120: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	68,  // 121: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	70,  // 122: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	71,  // 123: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	19,  // 124: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	47,  // 125: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	73,  // 126: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	75,  // 127: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	76,  // 128: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	70,  // 129: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	19,  // 130: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
+	95,  // 131: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 132: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 133: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 134: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	74,  // 135: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	74,  // 136: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	74,  // 137: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	91,  // 138: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	91,  // 139: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 140: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 141: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 142: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 143: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	16,  // 144: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 145: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 146: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 147: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	38,  // 148: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	35,  // 149: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	38,  // 150: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	41,  // 151: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	43,  // 152: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
+	72,  // 153: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 154: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	155, // [155:155] is the sub-list for method output_type
+	155, // [155:155] is the sub-list for method input_type
+	155, // [155:155] is the sub-list for extension type_name
+	155, // [155:155] is the sub-list for extension extendee
+	0,   // [0:155] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -8968,6 +9037,7 @@ func file_fleet_proto_init() {
 		return
 	}
 	file_commitstate_proto_init()
+	file_shards_proto_init()
 	file_fleet_proto_msgTypes[14].OneofWrappers = []any{}
 	file_fleet_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
@@ -8976,7 +9046,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      18,
-			NumMessages:   72,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -520,6 +520,8 @@ type SupervisorOrder struct {
 	//	*SupervisorOrder_Kill
 	//	*SupervisorOrder_SetDrain
 	//	*SupervisorOrder_Accept
+	//	*SupervisorOrder_AnnounceStop
+	//	*SupervisorOrder_CancelStop
 	Order isSupervisorOrder_Order `protobuf_oneof:"order"`
 	// Set on a stop order whose purpose is to let another program start.
 	MakeWay       *MakeWay `protobuf:"bytes,6,opt,name=make_way,json=makeWay,proto3" json:"make_way,omitempty"`
@@ -652,6 +654,24 @@ func (x *SupervisorOrder) GetAccept() uint64 {
 	return 0
 }
 
+func (x *SupervisorOrder) GetAnnounceStop() uint64 {
+	if x != nil {
+		if x, ok := x.Order.(*SupervisorOrder_AnnounceStop); ok {
+			return x.AnnounceStop
+		}
+	}
+	return 0
+}
+
+func (x *SupervisorOrder) GetCancelStop() uint64 {
+	if x != nil {
+		if x, ok := x.Order.(*SupervisorOrder_CancelStop); ok {
+			return x.CancelStop
+		}
+	}
+	return 0
+}
+
 func (x *SupervisorOrder) GetMakeWay() *MakeWay {
 	if x != nil {
 		return x.MakeWay
@@ -704,6 +724,15 @@ type SupervisorOrder_Accept struct {
 	Accept uint64 `protobuf:"varint,701,opt,name=accept,proto3,oneof"`
 }
 
+type SupervisorOrder_AnnounceStop struct {
+	// Fail the path of run.advertise, because this program is to be stopped. That lapses if it is not.
+	AnnounceStop uint64 `protobuf:"varint,10500,opt,name=announce_stop,json=announceStop,proto3,oneof"`
+}
+
+type SupervisorOrder_CancelStop struct {
+	CancelStop uint64 `protobuf:"varint,10501,opt,name=cancel_stop,json=cancelStop,proto3,oneof"`
+}
+
 func (*SupervisorOrder_Start) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_Switch) isSupervisorOrder_Order() {}
@@ -721,6 +750,10 @@ func (*SupervisorOrder_Kill) isSupervisorOrder_Order() {}
 func (*SupervisorOrder_SetDrain) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_Accept) isSupervisorOrder_Order() {}
+
+func (*SupervisorOrder_AnnounceStop) isSupervisorOrder_Order() {}
+
+func (*SupervisorOrder_CancelStop) isSupervisorOrder_Order() {}
 
 // Gives a program the run.drain of newer settings than its own.
 type SetDrain struct {
@@ -1293,8 +1326,10 @@ type SupervisorState struct {
 	Executable string `protobuf:"bytes,8800,opt,name=executable,proto3" json:"executable,omitempty"`
 	// In the last day, a program has exited with an error here after its stop signal.
 	HasFailedToStop bool `protobuf:"varint,8100,opt,name=has_failed_to_stop,json=hasFailedToStop,proto3" json:"has_failed_to_stop,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It understands run.advertise.
+	Advertises    bool `protobuf:"varint,10500,opt,name=advertises,proto3" json:"advertises,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SupervisorState) Reset() {
@@ -1415,6 +1450,13 @@ func (x *SupervisorState) GetExecutable() string {
 func (x *SupervisorState) GetHasFailedToStop() bool {
 	if x != nil {
 		return x.HasFailedToStop
+	}
+	return false
+}
+
+func (x *SupervisorState) GetAdvertises() bool {
+	if x != nil {
+		return x.Advertises
 	}
 	return false
 }
@@ -1545,9 +1587,11 @@ type Program struct {
 	// As in the order that started it. A supervisor of version 0.4.0 leaves it unspecified, and gives that kind of home.
 	Home Run_Home `protobuf:"varint,8100,opt,name=home,proto3,enum=fleetwave.v1.Run_Home" json:"home,omitempty"`
 	// With FAULT_CRASHED: it is known to have ended by an error of its own, and not because something killed or stopped it.
-	ByItself      bool `protobuf:"varint,9400,opt,name=by_itself,json=byItself,proto3" json:"by_itself,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ByItself bool `protobuf:"varint,9400,opt,name=by_itself,json=byItself,proto3" json:"by_itself,omitempty"`
+	// Since when the path of run.advertise has failed because it is to be stopped. Zero if that is not so.
+	StopAnnouncedNs int64 `protobuf:"varint,10500,opt,name=stop_announced_ns,json=stopAnnouncedNs,proto3" json:"stop_announced_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Program) Reset() {
@@ -1775,6 +1819,13 @@ func (x *Program) GetByItself() bool {
 		return x.ByItself
 	}
 	return false
+}
+
+func (x *Program) GetStopAnnouncedNs() int64 {
+	if x != nil {
+		return x.StopAnnouncedNs
+	}
+	return 0
 }
 
 // What an agent keeps on disk about one service.
@@ -2168,7 +2219,7 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"ProgramLog\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12+\n" +
-	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\xb7\x03\n" +
+	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\x83\x04\n" +
 	"\x0fSupervisorOrder\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.fleetwave.v1.StartProgramH\x00R\x05start\x125\n" +
@@ -2179,7 +2230,10 @@ const file_host_proto_rawDesc = "" +
 	"\thand_over\x18\b \x01(\tH\x00R\bhandOver\x12\x15\n" +
 	"\x04kill\x18\xec\x04 \x01(\x04H\x00R\x04kill\x126\n" +
 	"\tset_drain\x18\xbc\x05 \x01(\v2\x16.fleetwave.v1.SetDrainH\x00R\bsetDrain\x12\x19\n" +
-	"\x06accept\x18\xbd\x05 \x01(\x04H\x00R\x06accept\x120\n" +
+	"\x06accept\x18\xbd\x05 \x01(\x04H\x00R\x06accept\x12&\n" +
+	"\rannounce_stop\x18\x84R \x01(\x04H\x00R\fannounceStop\x12\"\n" +
+	"\vcancel_stop\x18\x85R \x01(\x04H\x00R\n" +
+	"cancelStop\x120\n" +
 	"\bmake_way\x18\x06 \x01(\v2\x15.fleetwave.v1.MakeWayR\amakeWayB\a\n" +
 	"\x05order\"O\n" +
 	"\bSetDrain\x12\x18\n" +
@@ -2228,7 +2282,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
-	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xe5\x03\n" +
+	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\x86\x04\n" +
 	"\x0fSupervisorState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x13\n" +
@@ -2247,13 +2301,16 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"executable\x18\xe0D \x01(\tR\n" +
 	"executable\x12,\n" +
-	"\x12has_failed_to_stop\x18\xa4? \x01(\bR\x0fhasFailedToStop\"\xc8\x01\n" +
+	"\x12has_failed_to_stop\x18\xa4? \x01(\bR\x0fhasFailedToStop\x12\x1f\n" +
+	"\n" +
+	"advertises\x18\x84R \x01(\bR\n" +
+	"advertises\"\xc8\x01\n" +
 	"\x0eReleaseTraffic\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xa2\t\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xcf\t\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -2287,7 +2344,8 @@ const file_host_proto_rawDesc = "" +
 	"\vhome_in_use\x18\xbe\x05 \x01(\bR\thomeInUse\x12\x1d\n" +
 	"\tcandidate\x18\xbf\x05 \x01(\bR\tcandidate\x12+\n" +
 	"\x04home\x18\xa4? \x01(\x0e2\x16.fleetwave.v1.Run.HomeR\x04home\x12\x1c\n" +
-	"\tby_itself\x18\xb8I \x01(\bR\bbyItself\"{\n" +
+	"\tby_itself\x18\xb8I \x01(\bR\bbyItself\x12+\n" +
+	"\x11stop_announced_ns\x18\x84R \x01(\x03R\x0fstopAnnouncedNs\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +
@@ -2457,6 +2515,8 @@ func file_host_proto_init() {
 		(*SupervisorOrder_Kill)(nil),
 		(*SupervisorOrder_SetDrain)(nil),
 		(*SupervisorOrder_Accept)(nil),
+		(*SupervisorOrder_AnnounceStop)(nil),
+		(*SupervisorOrder_CancelStop)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -84,6 +84,8 @@ const (
 	Fact_KIND_FAILED_TO_STOP Fact_Kind = 8101
 	// The subject is the name of a Bottleneck. The host has been fetching or verifying builds for some time, and mostly waits for that.
 	Fact_KIND_HELD_UP_BY Fact_Kind = 9300
+	// There is no subject. The program is about to be stopped, so that run.advertise fails, or the host is drained and it has yet to exit.
+	Fact_KIND_STOPPING Fact_Kind = 10500
 	// These are about the host, and not about a service. The subject is a processor, by Go's name for it, or a version of Fleetwave.
 	Fact_KIND_PROCESSOR          Fact_Kind = 30
 	Fact_KIND_AGENT_VERSION      Fact_Kind = 31
@@ -97,39 +99,40 @@ const (
 // Enum value maps for Fact_Kind.
 var (
 	Fact_Kind_name = map[int32]string{
-		0:    "KIND_UNSPECIFIED",
-		1:    "KIND_HOLDS",
-		2:    "KIND_SERVES",
-		3:    "KIND_HEALTHY",
-		4:    "KIND_STARTED",
-		5:    "KIND_FAILED",
-		6:    "KIND_GAVE_UP",
-		7:    "KIND_KEEPS_FAILING",
-		8:    "KIND_FAILURES",
-		9:    "KIND_FALLBACK_STARTS",
-		10:   "KIND_FALLBACK_FAILS",
-		11:   "KIND_BLOCKED",
-		12:   "KIND_CANNOT_TELL",
-		13:   "KIND_FAILED_TWICE",
-		14:   "KIND_ON_PROBATION",
-		15:   "KIND_WELL_WITHOUT_TRAFFIC",
-		16:   "KIND_FAILS_ALONE",
-		17:   "KIND_WENT_DOWN_TWICE",
-		18:   "KIND_PREPARING",
-		19:   "KIND_LEFT_BEHIND",
-		20:   "KIND_UNCHECKED",
-		620:  "KIND_KILLED",
-		621:  "KIND_AWAITS_EXIT",
-		622:  "KIND_DRAINING",
-		640:  "KIND_KEEPS_ROLLED_BACK",
-		8100: "KIND_KEEPS_HOME",
-		8101: "KIND_FAILED_TO_STOP",
-		9300: "KIND_HELD_UP_BY",
-		30:   "KIND_PROCESSOR",
-		31:   "KIND_AGENT_VERSION",
-		32:   "KIND_SUPERVISOR_VERSION",
-		8800: "KIND_LEFT_TO_UPGRADE",
-		600:  "KIND_CLONED",
+		0:     "KIND_UNSPECIFIED",
+		1:     "KIND_HOLDS",
+		2:     "KIND_SERVES",
+		3:     "KIND_HEALTHY",
+		4:     "KIND_STARTED",
+		5:     "KIND_FAILED",
+		6:     "KIND_GAVE_UP",
+		7:     "KIND_KEEPS_FAILING",
+		8:     "KIND_FAILURES",
+		9:     "KIND_FALLBACK_STARTS",
+		10:    "KIND_FALLBACK_FAILS",
+		11:    "KIND_BLOCKED",
+		12:    "KIND_CANNOT_TELL",
+		13:    "KIND_FAILED_TWICE",
+		14:    "KIND_ON_PROBATION",
+		15:    "KIND_WELL_WITHOUT_TRAFFIC",
+		16:    "KIND_FAILS_ALONE",
+		17:    "KIND_WENT_DOWN_TWICE",
+		18:    "KIND_PREPARING",
+		19:    "KIND_LEFT_BEHIND",
+		20:    "KIND_UNCHECKED",
+		620:   "KIND_KILLED",
+		621:   "KIND_AWAITS_EXIT",
+		622:   "KIND_DRAINING",
+		640:   "KIND_KEEPS_ROLLED_BACK",
+		8100:  "KIND_KEEPS_HOME",
+		8101:  "KIND_FAILED_TO_STOP",
+		9300:  "KIND_HELD_UP_BY",
+		10500: "KIND_STOPPING",
+		30:    "KIND_PROCESSOR",
+		31:    "KIND_AGENT_VERSION",
+		32:    "KIND_SUPERVISOR_VERSION",
+		8800:  "KIND_LEFT_TO_UPGRADE",
+		600:   "KIND_CLONED",
 	}
 	Fact_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":          0,
@@ -160,6 +163,7 @@ var (
 		"KIND_KEEPS_HOME":           8100,
 		"KIND_FAILED_TO_STOP":       8101,
 		"KIND_HELD_UP_BY":           9300,
+		"KIND_STOPPING":             10500,
 		"KIND_PROCESSOR":            30,
 		"KIND_AGENT_VERSION":        31,
 		"KIND_SUPERVISOR_VERSION":   32,
@@ -2590,11 +2594,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xc5\x06\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xd9\x06\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xdf\x05\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xf3\x05\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2626,6 +2630,7 @@ const file_link_proto_rawDesc = "" +
 	"\x0fKIND_KEEPS_HOME\x10\xa4?\x12\x18\n" +
 	"\x13KIND_FAILED_TO_STOP\x10\xa5?\x12\x14\n" +
 	"\x0fKIND_HELD_UP_BY\x10\xd4H\x12\x12\n" +
+	"\rKIND_STOPPING\x10\x84R\x12\x12\n" +
 	"\x0eKIND_PROCESSOR\x10\x1e\x12\x16\n" +
 	"\x12KIND_AGENT_VERSION\x10\x1f\x12\x1b\n" +
 	"\x17KIND_SUPERVISOR_VERSION\x10 \x12\x19\n" +

@@ -128,6 +128,8 @@ type Command struct {
 	SomeHealthy bool `protobuf:"varint,5803,opt,name=some_healthy,json=someHealthy,proto3" json:"some_healthy,omitempty"`
 	// With no kind: the log is durable up to this command.
 	DurableIndex uint64 `protobuf:"varint,740,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
+	// With let_switch: those of its hosts that are down, if shards keep replicas. They are deferred, in case the old program comes back first.
+	DeferToo []byte `protobuf:"bytes,10502,opt,name=defer_too,json=deferToo,proto3" json:"defer_too,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_BeginTerm
@@ -195,6 +197,8 @@ type Command struct {
 	//	*Command_OpenCanaryRound
 	//	*Command_EndCanaryRound
 	//	*Command_LetSwitch
+	//	*Command_ChangeTurns
+	//	*Command_EndDrains
 	//	*Command_IgnoreHosts
 	//	*Command_NoteHosts
 	//	*Command_ReviewExclusions
@@ -434,6 +438,13 @@ func (x *Command) GetDurableIndex() uint64 {
 		return x.DurableIndex
 	}
 	return 0
+}
+
+func (x *Command) GetDeferToo() []byte {
+	if x != nil {
+		return x.DeferToo
+	}
+	return nil
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1028,6 +1039,24 @@ func (x *Command) GetLetSwitch() []byte {
 	return nil
 }
 
+func (x *Command) GetChangeTurns() *ChangeTurns {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ChangeTurns); ok {
+			return x.ChangeTurns
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEndDrains() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_EndDrains); ok {
+			return x.EndDrains
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetIgnoreHosts() []byte {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_IgnoreHosts); ok {
@@ -1424,6 +1453,15 @@ type Command_LetSwitch struct {
 	LetSwitch []byte `protobuf:"bytes,160,opt,name=let_switch,json=letSwitch,proto3,oneof"`
 }
 
+type Command_ChangeTurns struct {
+	ChangeTurns *ChangeTurns `protobuf:"bytes,10500,opt,name=change_turns,json=changeTurns,proto3,oneof"`
+}
+
+type Command_EndDrains struct {
+	// Hosts whose drains have lasted as long as their orders said.
+	EndDrains []byte `protobuf:"bytes,10501,opt,name=end_drains,json=endDrains,proto3,oneof"`
+}
+
 type Command_IgnoreHosts struct {
 	// All the hosts that the rule ignore_silent now takes out of the count.
 	IgnoreHosts []byte `protobuf:"bytes,161,opt,name=ignore_hosts,json=ignoreHosts,proto3,oneof"`
@@ -1613,6 +1651,10 @@ func (*Command_OpenCanaryRound) isCommand_Kind() {}
 func (*Command_EndCanaryRound) isCommand_Kind() {}
 
 func (*Command_LetSwitch) isCommand_Kind() {}
+
+func (*Command_ChangeTurns) isCommand_Kind() {}
+
+func (*Command_EndDrains) isCommand_Kind() {}
 
 func (*Command_IgnoreHosts) isCommand_Kind() {}
 
@@ -3636,10 +3678,15 @@ type ServiceRecord struct {
 	// The run.data and the writable mounts with which hosts have served. It has no other settings.
 	DataFolders *Run `protobuf:"bytes,8101,opt,name=data_folders,json=dataFolders,proto3" json:"data_folders,omitempty"`
 	// No host is in two of them.
-	Pins          []*Pin    `protobuf:"bytes,9800,rep,name=pins,proto3" json:"pins,omitempty"`
-	Hotfixes      []*Hotfix `protobuf:"bytes,9801,rep,name=hotfixes,proto3" json:"hotfixes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pins []*Pin `protobuf:"bytes,9800,rep,name=pins,proto3" json:"pins,omitempty"`
+	// The members that are under an order to drain, and have had their turn. They are to run nothing.
+	DrainedHosts []byte `protobuf:"bytes,10500,opt,name=drained_hosts,json=drainedHosts,proto3" json:"drained_hosts,omitempty"`
+	// The hosts of the goal's deferral, and the releases that they may still run, with only their id, build and rollout.
+	DeferredHosts    []byte     `protobuf:"bytes,10501,opt,name=deferred_hosts,json=deferredHosts,proto3" json:"deferred_hosts,omitempty"`
+	DeferredReleases []*Release `protobuf:"bytes,10502,rep,name=deferred_releases,json=deferredReleases,proto3" json:"deferred_releases,omitempty"`
+	Hotfixes         []*Hotfix  `protobuf:"bytes,9801,rep,name=hotfixes,proto3" json:"hotfixes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -4144,6 +4191,27 @@ func (x *ServiceRecord) GetDataFolders() *Run {
 func (x *ServiceRecord) GetPins() []*Pin {
 	if x != nil {
 		return x.Pins
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetDrainedHosts() []byte {
+	if x != nil {
+		return x.DrainedHosts
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetDeferredHosts() []byte {
+	if x != nil {
+		return x.DeferredHosts
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetDeferredReleases() []*Release {
+	if x != nil {
+		return x.DeferredReleases
 	}
 	return nil
 }
@@ -6231,7 +6299,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xb9+\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xba,\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -6261,7 +6329,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0fworking_secrets\x18\xa8- \x03(\tB\x02\x18\x01R\x0eworkingSecrets\x12*\n" +
 	"\x0emostly_healthy\x18\xa9- \x01(\bB\x02\x18\x01R\rmostlyHealthy\x12&\n" +
 	"\fsome_healthy\x18\xab- \x01(\bB\x02\x18\x01R\vsomeHealthy\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\x128\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\x12\x1c\n" +
+	"\tdefer_too\x18\x86R \x01(\fR\bdeferToo\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
 	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x12G\n" +
@@ -6340,7 +6409,10 @@ const file_log_proto_rawDesc = "" +
 	"\x11open_canary_round\x18f \x01(\tH\x00R\x0fopenCanaryRound\x12H\n" +
 	"\x10end_canary_round\x18g \x01(\v2\x1c.fleetwave.v1.EndCanaryRoundH\x00R\x0eendCanaryRound\x12 \n" +
 	"\n" +
-	"let_switch\x18\xa0\x01 \x01(\fH\x00R\tletSwitch\x12$\n" +
+	"let_switch\x18\xa0\x01 \x01(\fH\x00R\tletSwitch\x12?\n" +
+	"\fchange_turns\x18\x84R \x01(\v2\x19.fleetwave.v1.ChangeTurnsH\x00R\vchangeTurns\x12 \n" +
+	"\n" +
+	"end_drains\x18\x85R \x01(\fH\x00R\tendDrains\x12$\n" +
 	"\fignore_hosts\x18\xa1\x01 \x01(\fH\x00R\vignoreHosts\x129\n" +
 	"\n" +
 	"note_hosts\x18\xd4H \x01(\v2\x17.fleetwave.v1.HostNotesH\x00R\tnoteHosts\x12N\n" +
@@ -6558,7 +6630,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x8c\x19\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x9f\x1a\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x122\n" +
 	"\bunshared\x18\x99C \x01(\v2\x15.fleetwave.v1.ReleaseR\bunshared\x12)\n" +
@@ -6636,7 +6708,10 @@ const file_log_proto_rawDesc = "" +
 	"\x10pause_ordered_ms\x18\xaa- \x01(\x03R\x0epauseOrderedMs\x12+\n" +
 	"\x11data_home_through\x18\xa4? \x01(\x04R\x0fdataHomeThrough\x125\n" +
 	"\fdata_folders\x18\xa5? \x01(\v2\x11.fleetwave.v1.RunR\vdataFolders\x12&\n" +
-	"\x04pins\x18\xc8L \x03(\v2\x11.fleetwave.v1.PinR\x04pins\x121\n" +
+	"\x04pins\x18\xc8L \x03(\v2\x11.fleetwave.v1.PinR\x04pins\x12$\n" +
+	"\rdrained_hosts\x18\x84R \x01(\fR\fdrainedHosts\x12&\n" +
+	"\x0edeferred_hosts\x18\x85R \x01(\fR\rdeferredHosts\x12C\n" +
+	"\x11deferred_releases\x18\x86R \x03(\v2\x15.fleetwave.v1.ReleaseR\x10deferredReleases\x121\n" +
 	"\bhotfixes\x18\xc9L \x03(\v2\x14.fleetwave.v1.HotfixR\bhotfixes\x1a<\n" +
 	"\x0eGaveWayMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -6905,29 +6980,30 @@ var file_log_proto_goTypes = []any{
 	(*RollbackRequest)(nil),         // 83: fleetwave.v1.RollbackRequest
 	(*SteerRequest)(nil),            // 84: fleetwave.v1.SteerRequest
 	(*LiftBarRequest)(nil),          // 85: fleetwave.v1.LiftBarRequest
-	(*HostNotes)(nil),               // 86: fleetwave.v1.HostNotes
-	(*ApproveRequest)(nil),          // 87: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 88: fleetwave.v1.Done
-	(Role)(0),                       // 89: fleetwave.v1.Role
-	(*Selector)(nil),                // 90: fleetwave.v1.Selector
-	(Cause)(0),                      // 91: fleetwave.v1.Cause
-	(*Run)(nil),                     // 92: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 93: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 94: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 95: fleetwave.v1.Access
-	(*Release)(nil),                 // 96: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 97: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 98: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 99: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 100: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 101: fleetwave.v1.Incident
-	(*Hotfix)(nil),                  // 102: fleetwave.v1.Hotfix
-	(*Proposal)(nil),                // 103: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 104: fleetwave.v1.Source
-	(*PinStatus)(nil),               // 105: fleetwave.v1.PinStatus
-	(*ApplyServiceResponse)(nil),    // 106: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 107: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 108: fleetwave.v1.CanaryRun.Result
+	(*ChangeTurns)(nil),             // 86: fleetwave.v1.ChangeTurns
+	(*HostNotes)(nil),               // 87: fleetwave.v1.HostNotes
+	(*ApproveRequest)(nil),          // 88: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 89: fleetwave.v1.Done
+	(Role)(0),                       // 90: fleetwave.v1.Role
+	(*Selector)(nil),                // 91: fleetwave.v1.Selector
+	(Cause)(0),                      // 92: fleetwave.v1.Cause
+	(*Run)(nil),                     // 93: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 94: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 95: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 96: fleetwave.v1.Access
+	(*Release)(nil),                 // 97: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 98: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 99: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 100: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 101: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 102: fleetwave.v1.Incident
+	(*Hotfix)(nil),                  // 103: fleetwave.v1.Hotfix
+	(*Proposal)(nil),                // 104: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 105: fleetwave.v1.Source
+	(*PinStatus)(nil),               // 106: fleetwave.v1.PinStatus
+	(*ApplyServiceResponse)(nil),    // 107: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 108: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 109: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
 	54,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -6990,116 +7066,118 @@ var file_log_proto_depIdxs = []int32{
 	17,  // 57: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
 	18,  // 58: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
 	19,  // 59: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	86,  // 60: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
-	15,  // 61: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
-	34,  // 62: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	56,  // 63: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	87,  // 64: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	31,  // 65: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	88,  // 66: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	88,  // 67: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	43,  // 68: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
-	13,  // 69: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	56,  // 70: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	58,  // 71: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 72: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	56,  // 73: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	89,  // 74: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	54,  // 75: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	90,  // 76: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	47,  // 77: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	54,  // 78: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	44,  // 79: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
-	48,  // 80: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	91,  // 81: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	49,  // 82: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	50,  // 83: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	18,  // 84: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	51,  // 85: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	54,  // 86: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	54,  // 87: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	92,  // 88: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	93,  // 89: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 90: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	54,  // 91: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	56,  // 92: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 93: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	58,  // 94: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	24,  // 95: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	38,  // 96: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	94,  // 97: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	94,  // 98: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	68,  // 99: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	95,  // 100: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 101: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	39,  // 102: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	96,  // 103: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	65,  // 104: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	57,  // 105: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	43,  // 106: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	44,  // 107: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
-	46,  // 108: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	97,  // 109: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	98,  // 110: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	71,  // 111: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	37,  // 112: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	99,  // 113: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	9,   // 114: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	42,  // 115: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	25,  // 116: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	26,  // 117: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	52,  // 118: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	35,  // 119: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	35,  // 120: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	22,  // 121: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	34,  // 122: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	21,  // 123: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	100, // 124: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	20,  // 125: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	101, // 126: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	33,  // 127: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	29,  // 128: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	27,  // 129: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	27,  // 130: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	40,  // 131: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	92,  // 132: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	36,  // 133: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
-	102, // 134: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
-	65,  // 135: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	96,  // 136: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	103, // 137: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	68,  // 138: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	104, // 139: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	53,  // 140: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	103, // 141: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	96,  // 142: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	30,  // 143: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	96,  // 144: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	96,  // 145: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	54,  // 146: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	100, // 147: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	101, // 148: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	99,  // 149: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	99,  // 150: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	105, // 151: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
-	96,  // 152: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
-	54,  // 153: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
-	91,  // 154: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	54,  // 155: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	106, // 156: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	56,  // 157: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	107, // 158: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	99,  // 159: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	54,  // 160: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	45,  // 161: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	108, // 162: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	100, // 163: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	96,  // 164: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	165, // [165:165] is the sub-list for method output_type
-	165, // [165:165] is the sub-list for method input_type
-	165, // [165:165] is the sub-list for extension type_name
-	165, // [165:165] is the sub-list for extension extendee
-	0,   // [0:165] is the sub-list for field type_name
+	86,  // 60: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
+	87,  // 61: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
+	15,  // 62: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
+	34,  // 63: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	56,  // 64: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	88,  // 65: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	31,  // 66: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	89,  // 67: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	89,  // 68: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	43,  // 69: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	13,  // 70: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	56,  // 71: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	58,  // 72: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 73: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	56,  // 74: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	90,  // 75: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	54,  // 76: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	91,  // 77: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	47,  // 78: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	54,  // 79: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	44,  // 80: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
+	48,  // 81: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	92,  // 82: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	49,  // 83: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	50,  // 84: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	18,  // 85: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	51,  // 86: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	54,  // 87: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	54,  // 88: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	93,  // 89: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	94,  // 90: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 91: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	54,  // 92: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	56,  // 93: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 94: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	58,  // 95: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	24,  // 96: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	38,  // 97: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	95,  // 98: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	95,  // 99: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	68,  // 100: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	96,  // 101: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 102: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	39,  // 103: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	97,  // 104: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	65,  // 105: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	57,  // 106: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	43,  // 107: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	44,  // 108: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
+	46,  // 109: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	98,  // 110: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	99,  // 111: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	71,  // 112: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	37,  // 113: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	100, // 114: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	9,   // 115: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	42,  // 116: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	25,  // 117: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	26,  // 118: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	52,  // 119: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	35,  // 120: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	35,  // 121: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	22,  // 122: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	34,  // 123: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	21,  // 124: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	101, // 125: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	20,  // 126: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	102, // 127: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	33,  // 128: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	29,  // 129: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	27,  // 130: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	27,  // 131: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	40,  // 132: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	93,  // 133: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	36,  // 134: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
+	97,  // 135: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
+	103, // 136: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
+	65,  // 137: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	97,  // 138: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	104, // 139: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	68,  // 140: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	105, // 141: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	53,  // 142: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	104, // 143: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	97,  // 144: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	30,  // 145: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	97,  // 146: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	97,  // 147: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	54,  // 148: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	101, // 149: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	102, // 150: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	100, // 151: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	100, // 152: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	106, // 153: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
+	97,  // 154: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
+	54,  // 155: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
+	92,  // 156: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	54,  // 157: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	107, // 158: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	56,  // 159: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	108, // 160: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	100, // 161: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	54,  // 162: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	45,  // 163: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	109, // 164: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	101, // 165: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	97,  // 166: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	167, // [167:167] is the sub-list for method output_type
+	167, // [167:167] is the sub-list for method input_type
+	167, // [167:167] is the sub-list for extension type_name
+	167, // [167:167] is the sub-list for extension extendee
+	0,   // [0:167] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -7108,6 +7186,7 @@ func file_log_proto_init() {
 		return
 	}
 	file_access_proto_init()
+	file_shards_proto_init()
 	file_control_proto_init()
 	file_fleet_proto_init()
 	file_log_proto_msgTypes[0].OneofWrappers = []any{
@@ -7176,6 +7255,8 @@ func file_log_proto_init() {
 		(*Command_OpenCanaryRound)(nil),
 		(*Command_EndCanaryRound)(nil),
 		(*Command_LetSwitch)(nil),
+		(*Command_ChangeTurns)(nil),
+		(*Command_EndDrains)(nil),
 		(*Command_IgnoreHosts)(nil),
 		(*Command_NoteHosts)(nil),
 		(*Command_ReviewExclusions)(nil),

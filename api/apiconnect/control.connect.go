@@ -110,6 +110,8 @@ const (
 	ControlPublishProcedure = "/fleetwave.v1.Control/Publish"
 	// ControlListHostsProcedure is the fully-qualified name of the Control's ListHosts RPC.
 	ControlListHostsProcedure = "/fleetwave.v1.Control/ListHosts"
+	// ControlListEndpointsProcedure is the fully-qualified name of the Control's ListEndpoints RPC.
+	ControlListEndpointsProcedure = "/fleetwave.v1.Control/ListEndpoints"
 	// ControlChangeNodeProcedure is the fully-qualified name of the Control's ChangeNode RPC.
 	ControlChangeNodeProcedure = "/fleetwave.v1.Control/ChangeNode"
 	// ControlCreateTokenProcedure is the fully-qualified name of the Control's CreateToken RPC.
@@ -245,6 +247,8 @@ type ControlClient interface {
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
 	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
+	// For load balancers: the hosts to which a service's clients should be sent.
+	ListEndpoints(context.Context, *api.ListEndpointsRequest) (*api.ListEndpointsResponse, error)
 	ChangeNode(context.Context, *api.ChangeNodeRequest) (*api.Node, error)
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
 	// Revokes every enrolment token. Nodes that have already enrolled are not affected.
@@ -488,6 +492,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("ListHosts")),
 			connect.WithClientOptions(opts...),
 		),
+		listEndpoints: connect.NewClient[api.ListEndpointsRequest, api.ListEndpointsResponse](
+			httpClient,
+			baseURL+ControlListEndpointsProcedure,
+			connect.WithSchema(controlMethods.ByName("ListEndpoints")),
+			connect.WithClientOptions(opts...),
+		),
 		changeNode: connect.NewClient[api.ChangeNodeRequest, api.Node](
 			httpClient,
 			baseURL+ControlChangeNodeProcedure,
@@ -645,6 +655,7 @@ type controlClient struct {
 	hotfix           *connect.Client[api.HotfixRequest, api.Done]
 	publish          *connect.Client[api.PublishRequest, api.Done]
 	listHosts        *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
+	listEndpoints    *connect.Client[api.ListEndpointsRequest, api.ListEndpointsResponse]
 	changeNode       *connect.Client[api.ChangeNodeRequest, api.Node]
 	createToken      *connect.Client[api.CreateTokenRequest, api.CreateTokenResponse]
 	revokeTokens     *connect.Client[api.RevokeTokensRequest, api.Done]
@@ -955,6 +966,15 @@ func (c *controlClient) ListHosts(ctx context.Context, req *api.ListHostsRequest
 	return nil, err
 }
 
+// ListEndpoints calls fleetwave.v1.Control.ListEndpoints.
+func (c *controlClient) ListEndpoints(ctx context.Context, req *api.ListEndpointsRequest) (*api.ListEndpointsResponse, error) {
+	response, err := c.listEndpoints.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ChangeNode calls fleetwave.v1.Control.ChangeNode.
 func (c *controlClient) ChangeNode(ctx context.Context, req *api.ChangeNodeRequest) (*api.Node, error) {
 	response, err := c.changeNode.CallUnary(ctx, connect.NewRequest(req))
@@ -1184,6 +1204,8 @@ type ControlHandler interface {
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
 	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
+	// For load balancers: the hosts to which a service's clients should be sent.
+	ListEndpoints(context.Context, *api.ListEndpointsRequest) (*api.ListEndpointsResponse, error)
 	ChangeNode(context.Context, *api.ChangeNodeRequest) (*api.Node, error)
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
 	// Revokes every enrolment token. Nodes that have already enrolled are not affected.
@@ -1423,6 +1445,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("ListHosts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlListEndpointsHandler := connect.NewUnaryHandlerSimple(
+		ControlListEndpointsProcedure,
+		svc.ListEndpoints,
+		connect.WithSchema(controlMethods.ByName("ListEndpoints")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlChangeNodeHandler := connect.NewUnaryHandlerSimple(
 		ControlChangeNodeProcedure,
 		svc.ChangeNode,
@@ -1609,6 +1637,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlPublishHandler.ServeHTTP(w, r)
 		case ControlListHostsProcedure:
 			controlListHostsHandler.ServeHTTP(w, r)
+		case ControlListEndpointsProcedure:
+			controlListEndpointsHandler.ServeHTTP(w, r)
 		case ControlChangeNodeProcedure:
 			controlChangeNodeHandler.ServeHTTP(w, r)
 		case ControlCreateTokenProcedure:
@@ -1784,6 +1814,10 @@ func (UnimplementedControlHandler) Publish(context.Context, *api.PublishRequest)
 
 func (UnimplementedControlHandler) ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListHosts is not implemented"))
+}
+
+func (UnimplementedControlHandler) ListEndpoints(context.Context, *api.ListEndpointsRequest) (*api.ListEndpointsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListEndpoints is not implemented"))
 }
 
 func (UnimplementedControlHandler) ChangeNode(context.Context, *api.ChangeNodeRequest) (*api.Node, error) {

@@ -21,11 +21,6 @@ func MaySwitch(bound *api.Amount, whole int) int {
 	return max(1, HostsIn(bound, whole))
 }
 
-// BoundsSwitching reports whether a policy has hosts take turns to switch.
-func BoundsSwitching(p *api.Policy) bool {
-	return p.GetMaxUnavailable() != nil || p.GetMaxUnavailablePerRack() != nil
-}
-
 // MayIgnore returns how many of a service's hosts the rule ignore_silent may take out of the count. It is never more than half.
 func MayIgnore(p *api.Policy, hosts int) int {
 	return min(HostsIn(p.GetIgnoreSilent().GetMax(), hosts), hosts/2)

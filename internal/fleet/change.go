@@ -49,6 +49,9 @@ func demotes(before, after Shares, scope Scope) bool {
 }
 
 func (share Share) scopes() (scopes []Scope) {
+	if share.Group == DrainedGroup {
+		return []Scope{{Group: DrainedGroup}}
+	}
 	for _, r := range []*api.Release{share.Release, share.Fallback} {
 		if r != nil {
 			scopes = append(scopes, Scope{Group: share.Group, Release: r.Id})
@@ -77,6 +80,9 @@ func (shares Shares) Scopes() (scopes []Scope) {
 // candidate of the same group may share its build, so that rolling a candidate back never waits for an extended permit. Canaries
 // are the exception, since no end of their runs bars a good build.
 func MayExtend(g *api.Goal, scope Scope) bool {
+	if scope.Group == DrainedGroup {
+		return true // No rollback waits for these.
+	}
 	var ofGroup *api.Assignment
 	if i := slices.IndexFunc(g.GetAssignments(), func(a *api.Assignment) bool { return a.Group == scope.Group }); i >= 0 {
 		ofGroup = g.Assignments[i]

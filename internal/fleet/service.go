@@ -83,6 +83,7 @@ func FillDefaults(s *api.Service) {
 	orDefault(&s.Run, &api.Run{})
 	orDefault(&s.Run.DrainMs, DefaultDrain.Milliseconds())
 	dropIdleMarks(s)
+	fillAdvertise(s.Run)
 	orDefault(&s.Run.StopSignal, "SIGTERM")
 	orDefault(&s.Run.Health, &api.Health{})
 	switch {
@@ -225,9 +226,7 @@ func CheckService(s *api.Service) error {
 	need(bakes < TimeAllowed(p), "the bakes take %v, which is %v for each wave, but a rollout is given up after %v: "+
 		"shorten rollout.bake, have fewer waves or raise rollout.deadline", bakes, Millis(p.GetBakeMs()), TimeAllowed(p))
 
-	for _, bound := range []*api.Amount{p.GetMaxUnavailable(), p.GetMaxUnavailablePerRack()} {
-		need(bound == nil || validAmount(bound, 100), "rollout.max_unavailable must be a number of hosts, or a share up to 100%%")
-	}
+	problems = append(problems, checkBounds(p), checkAdvertise(s.GetRun(), p))
 	if rule := p.GetIgnoreSilent(); rule != nil {
 		need(rule.AfterMs >= minSilence.Milliseconds() && rule.AfterMs <= maxEvery.Milliseconds(),
 			"rollout.ignore_silent.after must be between %v and %v", minSilence, maxEvery)

@@ -75,7 +75,7 @@ type Leader struct {
 
 	// ticks carries the commands that concern no service: the term's first, and those that only record the time.
 	ticks proposalSlot
-	// reviews carries those that end exclusions.
+	// reviews carries those that end exclusions and drains.
 	reviews proposalSlot
 }
 
@@ -116,6 +116,8 @@ func (l *Leader) Step(now *api.Stamp) (out Effects) {
 	if !l.reviews.inFlight && l.durability.mayDecide() {
 		if review := l.ReviewExclusions(); review != nil {
 			l.reviews.propose(&out, now, &Proposal{Command: review})
+		} else if end := l.EndDrains(); end != nil {
+			l.reviews.propose(&out, now, &Proposal{Command: end})
 		}
 	}
 	l.schedule.step(&out)
@@ -193,6 +195,8 @@ func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 	for _, want := range asks.GetWanted() {
 		if svc, err := l.State.Service(want.Service); err == nil && svc.Loss != nil {
 			answerAfterLoss(grant, svc, want)
+		} else if err == nil && l.Tracker(want.Service).WithholdsPermit(svc, want) {
+			askToWait(grant, want.Service)
 		} else if err == nil {
 			s := l.service(want.Service)
 			s.permits.answer(grant, svc.Goal, want, s.rollouts.Rollbacks.AwaitsHosts())

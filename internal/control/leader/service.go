@@ -83,6 +83,7 @@ func (s *service) enqueue(order *Proposal) error {
 
 // step publishes the service's goal if that has become safe, and moves the service on by at most one command.
 func (s *service) step(out *Effects, svc *state.Service) {
+	s.rollouts.ObserveReplicas(svc)
 	if !s.goalPublished(svc) && s.durability.mayPublish(svc) {
 		s.permits.publish(svc.Goal)
 		out.Goals = append(out.Goals, svc.Goal)
@@ -118,6 +119,8 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 	})
 	s.waiting, s.againWithin = own.Wait, rollout.Sooner(own.AgainWithin, work.AgainWithin)
 	out.Challenges = slices.Concat(out.Challenges, own.Challenges, work.Challenges)
+	calls, againWithin := s.rollouts.FollowTurns(svc)
+	out.Challenges, s.againWithin = append(out.Challenges, calls...), rollout.Sooner(s.againWithin, againWithin)
 	out.Analyses = slices.Concat(out.Analyses, own.Analyses, work.Analyses)
 
 	s.permits.resume()
@@ -245,6 +248,9 @@ func (s *service) decide(svc *state.Service) (d rollout.Decision) {
 	// A host that is back must count again before a success, but nothing may hold up a rollback.
 	if d.Command == nil || d.Command.GetSucceed() != nil {
 		d.Command = cmp.Or(s.rollouts.Recount(svc, d.Command != nil), d.Command)
+	}
+	if turns := s.rollouts.ChangeTurns(svc); turns != nil && d.Command.GetFail() == nil && d.Command.GetSucceed() == nil {
+		d.Command = turns
 	}
 	if d.Command == nil && rollout.UnreadBranch(svc).What != "" {
 		d.Command = s.train.NoteBranchRead(svc)

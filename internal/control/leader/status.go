@@ -37,6 +37,7 @@ type StatusMark struct {
 	stuckSince                                             time.Duration
 	unreturned, countable, stragglers                      uint64
 	leaderIsNew                                            bool
+	turns                                                  uint64
 }
 
 // Mark returns the current StatusMark of a service.
@@ -50,6 +51,7 @@ func (s statusReader) Mark(svc *state.Service) StatusMark {
 		liveCanaryGroups: live.train.Canaries.LiveGroups(), gates: live.train.GateMark(svc), refusedStep: live.rejections.repeated(s.Now()),
 		stuckSince: s.Tracker(svc.Name()).StuckSince(svc), unreturned: s.Unreturned(svc, anyRelease).GetCardinality(), leaderIsNew: s.IsNew(),
 		countable: svc.Countable().GetCardinality(), shortage: s.shortage(svc), stragglers: live.rollouts.StragglerCount(svc),
+		turns: live.rollouts.MarkOfTurns(svc),
 	}
 }
 
@@ -81,6 +83,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 	status.LacksReplace, status.Pins = svc.LacksReplace(), s.pins(svc)
 	status.Hotfix, status.HotfixId = svc.DescribeHotfix(), cmp.Or(svc.PendingHotfix(), svc.ActiveHotfix()).GetId()
 	s.addWhatWaitsDoNotShow(status, svc)
+	s.addTurns(status, svc)
 	if s.Now() > s.Began+buildqueue.LostAfter {
 		status.LostBuild = s.Stores.LostBuild(svc)
 	}
@@ -326,6 +329,7 @@ func (s statusReader) HostStatus(host *api.Node, services []*state.Service) *api
 			Killed:      reported(api.Fact_KIND_KILLED, ""),
 			OverdueFrom: s.service(svc.Name()).rollouts.Rollbacks.OverdueFrom(svc, host.Number),
 		}
+		s.addTurnOfHost(hs, svc, host.Number)
 		for _, served := range s.Reports.Served(svc) {
 			// While a host moves between relays they may disagree. It is on its goal only once both say so.
 			if reported(api.Fact_KIND_SERVES, served.Id) && (hs.ServingBuild == "" || served.Id != goal.GetId()) {

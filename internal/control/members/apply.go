@@ -13,6 +13,8 @@ func (reg Editor) Apply(cmd *api.Command) (handled bool, err error) {
 		err = reg.changeNode(cmd.By, kind.ChangeNode)
 	case *api.Command_ReviewExclusions:
 		err = reg.reviewExclusions(kind.ReviewExclusions)
+	case *api.Command_EndDrains:
+		err = reg.endDrains(kind.EndDrains)
 	case *api.Command_Leave:
 		err = reg.leave(kind.Leave)
 	case *api.Command_ChangeController:

@@ -28,6 +28,8 @@ type directory struct {
 	excludedUntil map[api.Node_ExclusionEnds]*roaring.Bitmap
 	regions       []*Region
 	labels        labelIndex
+	// draining are under an order to drain.
+	draining *roaring.Bitmap
 }
 
 // A Region is the hosts of one region that are not retired.
@@ -45,6 +47,7 @@ type Rack struct {
 
 func newDirectory(nodes []*api.Node) *directory {
 	d := &directory{byName: map[string]*api.Node{}, byNumber: make([]*api.Node, 1), serialsOf: map[string][]uint64{}, excluded: roaring.New(), labels: newLabelIndex()}
+	d.draining = roaring.New()
 	d.excludedUntil = map[api.Node_ExclusionEnds]*roaring.Bitmap{
 		api.Node_EXCLUSION_ENDS_AFTER_ABSENCE: roaring.New(), api.Node_EXCLUSION_ENDS_ON_RETURN: roaring.New(),
 	}
@@ -68,7 +71,8 @@ func (d *directory) clone() *directory {
 		excludedUntil[ends] = hosts.Clone()
 	}
 	// Without the fields' names, this stops compiling if one is added.
-	return &directory{maps.Clone(d.byName), slices.Clone(d.byNumber), maps.Clone(d.serialsOf), slices.Clone(d.changes), d.excluded.Clone(), excludedUntil, regions, d.labels.clone()}
+	return &directory{maps.Clone(d.byName), slices.Clone(d.byNumber), maps.Clone(d.serialsOf), slices.Clone(d.changes), d.excluded.Clone(), excludedUntil, regions, d.labels.clone(),
+		d.draining.Clone()}
 }
 
 // put adds or replaces a node, whose version must be the highest yet.
@@ -91,6 +95,7 @@ func (d *directory) put(n *api.Node) {
 	}
 	d.byNumber[n.Number] = n
 	Mark(d.excluded, n.Number, n.ExcludedBecause != "")
+	Mark(d.draining, n.Number, n.Drain != nil && !n.Retired)
 	for ends, hosts := range d.excludedUntil {
 		Mark(hosts, n.Number, n.ExcludedBecause != "" && n.ExclusionEnds == ends && !n.Retired)
 	}

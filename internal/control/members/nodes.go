@@ -152,7 +152,7 @@ func (reg Editor) enrol(n *api.Node) *api.Node {
 	case old != nil:
 		reg.revoke(old)
 		n.Number, n.KeySerial = old.Number, reg.nextKeySerial()
-		n.ExcludedBecause, n.ExclusionEnds = old.ExcludedBecause, old.ExclusionEnds
+		n.ExcludedBecause, n.ExclusionEnds, n.Drain = old.ExcludedBecause, old.ExclusionEnds, old.Drain
 		if maps.Equal(old.Labels, n.Labels) {
 			n.LabelsVersion = old.LabelsVersion
 		}
@@ -214,6 +214,10 @@ func (reg Editor) changeNode(by string, change *api.ChangeNodeRequest) error {
 	switch {
 	case !excludes && (change.UntilIncluded || change.Confirmed):
 		return rejection.Invalidf("only an exclusion takes until_included and confirmed")
+	case change.Action != api.ChangeNodeRequest_ACTION_DRAIN && (change.ForMs != 0 || change.AllowStop):
+		return rejection.Invalidf("only a drain takes for_ms and allow_stop")
+	case change.Action == api.ChangeNodeRequest_ACTION_DRAIN || change.Action == api.ChangeNodeRequest_ACTION_UNDRAIN:
+		return reg.changeDrain(by, change)
 	case excludes || change.Action == api.ChangeNodeRequest_ACTION_INCLUDE:
 		return reg.changeCount(by, change)
 	case change.Hosts != nil:

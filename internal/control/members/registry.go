@@ -31,6 +31,8 @@ type Services interface {
 	CheckNoLastCopy(n *api.Node) error
 	// LosingMostTo names the services that would have most of their hosts out of the count, if these were excluded too.
 	LosingMostTo(hosts *roaring.Bitmap) []string
+	// StoppedMostlyBy names the services that would have over half of their hosts drained, if these were too.
+	StoppedMostlyBy(hosts *roaring.Bitmap) []string
 
 	// Uncount takes hosts out of the count of every running rollout, and Recount puts them back wherever they have a place.
 	Uncount(hosts *roaring.Bitmap)

@@ -121,7 +121,7 @@ func (k Keeper) SwitchingBounds() *api.Policy {
 	if policy == nil || !fleet.BoundsSwitching(policy) {
 		return nil
 	}
-	return &api.Policy{MaxUnavailable: policy.MaxUnavailable, MaxUnavailablePerRack: policy.MaxUnavailablePerRack}
+	return fleet.SwitchingBounds(policy)
 }
 
 // adoptSwitchingBounds takes max_unavailable from the last goal if the record has none, so that keep does not move all hosts at once.
@@ -132,5 +132,5 @@ func (k Keeper) adoptSwitchingBounds(last *api.Goal) {
 	}
 	k.Spec = fleet.ShallowCopy(k.Spec)
 	k.Spec.Policy = fleet.ShallowCopy(k.Spec.Policy)
-	k.Spec.Policy.MaxUnavailable, k.Spec.Policy.MaxUnavailablePerRack = bounds.MaxUnavailable, bounds.MaxUnavailablePerRack
+	fleet.CopyBounds(k.Spec.Policy, bounds)
 }

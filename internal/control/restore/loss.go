@@ -124,6 +124,7 @@ func (k Keeper) endLoss(cmd *api.Command, req *api.KeepRequest) error {
 	}
 	k.recordLostAborts(last)
 	k.adoptSwitchingBounds(last)
+	k.adoptDrainsAndDeferral(last)
 	k.recallLost(last, cmd.Decided)
 	interrupted := k.interruptedRollout(running, last)
 	if last != nil {

@@ -7,6 +7,9 @@
 //	silence.go      which silent hosts leave the count
 //	overdue.go      which hosts have missed a rollback's deadline
 //	abandoned.go    whether most hosts have given up on the stable release
+//	replicas.go     which hosts can be relied on to stay up, by standing.go and the proofs in witnesses.go
+//	budget.go       which hosts may go down now, counted by shards.go; every kind of turn comes from it
+//	turnsback.go    the turns of a rollback; deferrals.go and drains.go have those outside any rollout
 //	leftbehind.go   which old releases the goal must name
 //
 // A bake watches one release on some hosts (bake.go, with the signals in traffic.go and comparison.go). It is a canary run (canaryrun.go)
@@ -15,7 +18,7 @@
 //	waves.go        when a wave opens, and when it is finished; wavehosts.go chooses its hosts
 //	widening.go     when a wave whose only host fails requests takes another
 //	baseline.go     what a last wave is compared with; figures.go measures that
-//	turns.go        which hosts may switch, under max_unavailable
+//	turns.go        which hosts may switch, under max_unavailable and min_healthy
 //	verdict.go      when to roll back, on the grounds in evidence.go and secondhost.go
 //	attestation.go  the proofs that a success needs; servedbakes.go says which may be from before a reboot
 //	victims.go      which lost hosts stay in the count; leavers.go has those that left the fleet

@@ -57,7 +57,7 @@ func (p *progress) secondHosts() *roaring.Bitmap {
 	if fleet.Count(p.failed) != 1 || p.sparesHealthyHosts() || fleet.Count(p.assigned) >= FlakyOneIn && !p.cannotSucceed() {
 		return roaring.New()
 	}
-	able := roaring.AndNot(p.holding, roaring.FastOr(p.failed, p.evidence.flaky, p.cannotRun()))
+	able := roaring.AndNot(p.holding, roaring.FastOr(p.failed, p.evidence.flaky, p.cannotRun(), p.neededInWaves()))
 	for _, region := range p.State.Regions() {
 		if region.Hosts.Intersects(p.failed) && region.Hosts.Intersects(able) {
 			return roaring.And(able, region.Hosts)

@@ -21,12 +21,20 @@ type Tracker struct {
 	leftBehind leftBehind
 	progress   *progress // of the running rollout, or else of the last one; nil if this leader has seen none
 	verdict    recentVerdict
+
+	replicas  *replicas
+	deferrals deferrals
+	// These are decisions about a rollback's turns.
+	turnsBack       perLook[turnChoice]
+	silentAreSpared perLook[bool]
 }
 
 // Tracker returns the Tracker of a service.
 func (t *Term) Tracker(service string) *Tracker {
 	if t.trackers[service] == nil {
 		t.trackers[service] = &Tracker{Term: t, Rollbacks: Rollbacks{Term: t}, silence: silenceTracker{Term: t}}
+		replicas := &replicas{Term: t}
+		t.trackers[service].replicas, t.trackers[service].deferrals.replicas = replicas, replicas
 	}
 	return t.trackers[service]
 }

@@ -67,7 +67,9 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 		tr.narrowRecall(kind.NarrowRecall)
 		return nil, nil
 	case *api.Command_LetSwitch:
-		return nil, tr.letSwitch(kind.LetSwitch)
+		return nil, tr.letSwitch(kind.LetSwitch, cmd.DeferToo)
+	case *api.Command_ChangeTurns:
+		return nil, tr.changeTurns(kind.ChangeTurns)
 	case *api.Command_IgnoreHosts:
 		return nil, tr.ignoreHosts(kind.IgnoreHosts)
 	case *api.Command_NoteHosts:
@@ -79,6 +81,7 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 // Tidy must follow every change to the record. It applies the retention policy, and then has the branch review its commits.
 func (tr Editor) Tidy() {
 	tr.giveGatesTheirSecrets()
+	tr.tidyDeferral()
 	tr.keepAgedReleases()
 	tr.trimGoodReleases()
 	tr.noteDataFolders()
@@ -110,5 +113,6 @@ func (tr Editor) Follow(record *api.ServiceRecord, newSpec bool) {
 func (tr Editor) Clear() {
 	tr.DropReleases(func(*api.Release) bool { return true })
 	tr.editBranch().Clear()
+	tr.DeferredHosts, tr.DrainedHosts = nil, nil
 	tr.Changes, tr.Recalls, tr.Turns, tr.EarlyWaves, tr.Pins = nil, nil, nil, nil, nil
 }

@@ -24,10 +24,10 @@ func (tr *Track) canaryPrefetch(build string, interim []string) *api.Stage {
 	return prefetch
 }
 
-// Canaries returns the members that the service file makes canaries, except those that an operator has excluded or pinned.
+// Canaries returns the members that the service file makes canaries, except those that an operator has pinned or drained.
 func (tr *Track) Canaries() *roaring.Bitmap {
 	tr.Members()
-	return roaring.AndNot(tr.canaries, tr.pinnedOrWaiting())
+	return roaring.AndNot(tr.canaries, roaring.Or(tr.pinnedOrWaiting(), tr.Drained()))
 }
 
 // choosesCanariesFrom is the version of the state from which a file may give a share of canaries. An older leader would make every host one.

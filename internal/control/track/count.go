@@ -57,9 +57,9 @@ func (tr Editor) divideCount(hosts *roaring.Bitmap) {
 	r.CountedHosts, r.HostCount, r.IgnoredHosts = fleet.EncodeHosts(counted), uint32(counted.GetCardinality()), fleet.EncodeIfAny(silent)
 }
 
-// Countable returns the members that no operator has excluded or pinned, and that are not canaries.
+// Countable returns the members that no operator has excluded, pinned or drained, and that are not canaries.
 func (tr *Track) Countable() *roaring.Bitmap {
-	return roaring.AndNot(tr.Members(), roaring.FastOr(tr.registry.Excluded(), tr.outOfCountAsCanaries(), tr.Pinned()))
+	return roaring.AndNot(tr.Members(), roaring.FastOr(tr.registry.Excluded(), tr.outOfCountAsCanaries(), tr.Drained(), tr.Pinned()))
 }
 
 // Counted returns the hosts that a new rollout would count.

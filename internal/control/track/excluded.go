@@ -11,7 +11,7 @@ import (
 
 // excludedIn returns the hosts of a stage that an operator has taken out of the count.
 func (tr *Track) excludedIn(stage int) *roaring.Bitmap {
-	return roaring.And(roaring.Or(tr.registry.Excluded(), tr.Pinned()), tr.HostsPlacedIn(stage))
+	return roaring.And(roaring.FastOr(tr.registry.Excluded(), tr.Drained(), tr.Pinned()), tr.HostsPlacedIn(stage))
 }
 
 // ExcludesMost reports whether excluding some hosts would leave fewer to count than before, and under half of the service's.

@@ -17,6 +17,7 @@ func (tr *Track) DeriveGoal() *api.Goal {
 		Stage: tr.prefetches(), Withdrawn: slices.Clone(tr.Withdrawn), Traffic: tr.trafficPolicy(), UpcomingSecrets: tr.upcomingSecrets(),
 		StopFirstThrough: tr.stopFirstThrough(),
 		StatedDrainMs:    fleet.StatedDrainMs(tr.Spec.GetRun()),
+		Deferral:         tr.deferral(),
 		ForbidsSharing:   tr.forbidsSharing(),
 		DataHomeThrough:  tr.DataHomeThrough,
 	}
@@ -43,7 +44,7 @@ func (tr *Track) assignments() []*api.Assignment {
 			assignments = append(assignments, tr.stageAssignment(stage, tr.Stages[stage].Hosts))
 		}
 	}
-	return assignments
+	return append(tr.drainAssignments(), assignments...)
 }
 
 // prefetches lists the builds that every member should fetch, most urgent first. The base of each is the build that hosts

@@ -57,6 +57,7 @@ func (tr *Track) Pinned() *roaring.Bitmap {
 func (tr *Track) CountedOrPinned() *roaring.Bitmap {
 	hosts := tr.Counted()
 	hosts.Or(roaring.AndNot(roaring.And(tr.Pinned(), tr.Members()), tr.registry.Excluded()))
+	hosts.AndNot(tr.Drained())
 	return hosts
 }
 

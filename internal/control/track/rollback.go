@@ -453,6 +453,7 @@ func (tr Editor) RecallRelease(r *api.Release, hosts []byte, decided *api.Stamp)
 	}
 	// The last call leaves time to stop one program and start another, but comes no sooner than halfway to the deadline.
 	switchMs := r.Run.GetDrainMs() + tr.Stable().GetRun().GetHealth().GetStartTimeoutMs() + fleet.ExtendedPermitDrain.Milliseconds()
+	switchMs += r.Run.GetAdvertise().GetLeadMs()
 	recall.LastCallFleetMs = recall.DueFleetMs - min(switchMs, tr.Spec.Policy.RollbackDeadlineMs/2)
 	tr.Recalls = lists.Newest(append(tr.Recalls, recall), keptRecalls)
 	tr.beginTurnsBack(recall)

@@ -353,6 +353,7 @@ func (tr Editor) succeed(cmd *api.Command, success *api.Succeed) error {
 			100*float64(healthy)/float64(all), all, len(ending.Canaries))
 	}
 	tr.nameUncounted(r, ending)
+	tr.deferMissing(r, proven)
 	for _, number := range roaring.AndNot(counted, proven).ToArray() {
 		ending.Missing = append(ending.Missing, &api.MissingHost{
 			Name: tr.registry.Host(number).Name, Reason: cmp.Or(success.Reasons[number], "gave no proof of health"),

@@ -1,6 +1,7 @@
 package track
 
 import (
+	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -25,7 +26,7 @@ func (tr *Track) turnAssignments(stage int) []*api.Assignment {
 		a.Hosts = fleet.EncodeHosts(roaring.And(fleet.Hosts(t.Waiting), fleet.Hosts(tr.Stages[stage].Hosts)))
 	}
 	if a.Release != nil {
-		a.Leaving, a.LeaveWithinMs = t.Leaving, t.EndsFleetMs-t.BeganFleetMs
+		a.Leaving, a.LeaveWithinMs = t.Leaving, tr.lastTurnMs()-t.BeganFleetMs
 	}
 	return []*api.Assignment{a}
 }
@@ -39,8 +40,15 @@ func (tr Editor) beginTurns(r *api.Rollout) {
 	}
 }
 
-// beginTurnsBack makes the hosts of a recall wait, until its last call at the latest.
+// beginTurnsBack makes the hosts of a recall wait, until its last call at the latest. A recall that is never due is no rollback,
+// and so must cost no shard a replica: its hosts wait for as long as that takes.
 func (tr Editor) beginTurnsBack(recall *api.Recall) {
+	if recall.DueFleetMs == 0 && fleet.KeepsReplicas(tr.Spec.Policy) {
+		leaving := slices.DeleteFunc(fleet.Releases(tr.Goal), func(r *api.Release) bool { return r.Id != recall.Release })
+		tr.Defer(fleet.Hosts(recall.Hosts), leaving...)
+		return
+	}
+	tr.DeferredReleases = slices.DeleteFunc(tr.DeferredReleases, func(r *api.Release) bool { return r.Id == recall.Release })
 	earlier, stable := tr.Turns, tr.Stable()
 	tr.Turns = nil
 	if !fleet.BoundsSwitching(tr.Spec.Policy) || stable == nil {
@@ -56,18 +64,51 @@ func (tr Editor) beginTurnsBack(recall *api.Recall) {
 	} else {
 		waiting.AndNot(fleet.Hosts(earlier.GetWaiting())) // These never had their turn to run the release.
 	}
-	if !waiting.IsEmpty() && turns.EndsFleetMs > turns.BeganFleetMs {
-		turns.Waiting = fleet.EncodeHosts(waiting)
-		tr.Turns = turns
+	if waiting.IsEmpty() {
+		return
 	}
+	turns.Waiting, tr.Turns = fleet.EncodeHosts(waiting), turns
+	if turns.EndsFleetMs <= turns.BeganFleetMs {
+		tr.Turns = tr.turnsOfLaterRollbacks()
+	}
+}
+
+// turnsOfLaterRollbacks returns the turns that go on when the earliest of several rollbacks has had its last call, or nil. That call must
+// not stop a shard's last replica which runs another release.
+func (tr *Track) turnsOfLaterRollbacks() *api.Turns {
+	t, now := tr.Turns, tr.registry.Now().FleetMs
+	if !fleet.KeepsReplicas(tr.Spec.Policy) || now < t.EndsFleetMs {
+		return nil
+	}
+	later := &api.Turns{Waiting: t.Waiting, Admitted: t.Admitted, BeganFleetMs: t.BeganFleetMs, EndsFleetMs: math.MaxInt64}
+	for _, recall := range tr.Recalls {
+		if slices.Contains(t.Leaving, recall.Release) && now < recall.LastCallFleetMs {
+			later.Leaving, later.EndsFleetMs = append(later.Leaving, recall.Release), min(later.EndsFleetMs, recall.LastCallFleetMs)
+		}
+	}
+	if !TakingTurnsBack(later) {
+		return nil
+	}
+	return later
+}
+
+// lastTurnMs is the fleet time at which the turns of all those rollbacks will be over.
+func (tr *Track) lastTurnMs() int64 {
+	last := tr.Turns.EndsFleetMs
+	for _, recall := range tr.Recalls {
+		if fleet.KeepsReplicas(tr.Spec.Policy) && slices.Contains(tr.Turns.Leaving, recall.Release) {
+			last = max(last, recall.LastCallFleetMs)
+		}
+	}
+	return last
 }
 
 // TakingTurnsBack reports whether the turns are those of a rollback.
 func TakingTurnsBack(t *api.Turns) bool { return len(t.GetLeaving()) > 0 }
 
-// letSwitch gives hosts their turn. With no hosts, it ends the turns.
-func (tr Editor) letSwitch(encoded []byte) error {
-	hosts, err := fleet.DecodeHosts(encoded)
+// letSwitch gives hosts their turn, and defers some of them. With no hosts, it ends the turns.
+func (tr Editor) letSwitch(encoded, deferToo []byte) error {
+	sets, err := fleet.DecodeHostSets(encoded, deferToo)
 	t := tr.Turns
 	switch {
 	case err != nil:
@@ -79,11 +120,13 @@ func (tr Editor) letSwitch(encoded []byte) error {
 			return err
 		}
 	}
+	hosts, deferred := sets[0], sets[1]
 	if hosts.IsEmpty() {
-		tr.Turns = nil
+		tr.Turns = tr.turnsOfLaterRollbacks()
 		return nil
 	}
 	t.Waiting = fleet.EncodeIfAny(roaring.AndNot(fleet.Hosts(t.Waiting), hosts))
 	t.Admitted = fleet.EncodeIfAny(roaring.Or(fleet.Hosts(t.Admitted), hosts))
+	tr.DeferredHosts = fleet.EncodeIfAny(roaring.Or(roaring.AndNot(tr.Deferred(), hosts), deferred))
 	return nil
 }

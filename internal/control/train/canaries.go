@@ -275,7 +275,7 @@ func (k *Canaries) hostToBorrow(svc *state.Service) (host uint32, needed bool) {
 		return all[max(0, slices.IndexFunc(all, func(other uint32) bool { return other > host }))], true
 	}
 	for _, choice := range []*roaring.Bitmap{best, hosts} {
-		if !choice.IsEmpty() {
+		if choice = k.Tracker(svc.Name()).Dispensable(svc, choice); !choice.IsEmpty() {
 			return choice.Minimum(), true
 		}
 	}

@@ -176,6 +176,8 @@ func (t *Train) cannotStart(svc *state.Service, stage int, waiting *api.Release)
 // lacksHosts returns the wait for a stage's hosts, or the zero wait. See hostShortageIn for orBlocked.
 func (t *Train) lacksHosts(svc *state.Service, stage int, orBlocked bool) rollout.Wait {
 	switch shortage := t.hostShortageIn(svc, stage, orBlocked); {
+	case svc.CountedIn(stage).IsEmpty() && svc.Drained().Intersects(svc.HostsIn(stage)):
+		return rollout.Waitf("`fleetwave hosts undrain`, since no host is left to count (drained: %s)", t.ListHosts(svc.Drained()))
 	case svc.CountedIn(stage).IsEmpty() && stage > 0:
 		return rollout.Waitf("a host to match the stage")
 	case svc.CountedIn(stage).IsEmpty():
@@ -331,7 +333,8 @@ func (t *Train) hostShortageIn(svc *state.Service, stage int, orBlocked bool) st
 		// The rule ignore_slow will take some out of the count, once the others have started the build.
 		blocked.AndNot(fleet.FirstHosts(blocked, fleet.MayIgnoreSlow(svc.Spec.Policy, countable, countable-fleet.Count(counted))))
 	}
-	able, needed := fleet.Count(counted)-fleet.Count(silent)-fleet.Count(blocked), fleet.Count(counted)-fleet.MayBeMissing(fleet.Count(counted))
+	stranded := roaring.AndNot(roaring.And(counted, t.Tracker(svc.Name()).StrandedHosts()), silent)
+	able, needed := fleet.Count(counted)-fleet.Count(silent)-fleet.Count(blocked)-fleet.Count(stranded), fleet.Count(counted)-fleet.MayBeMissing(fleet.Count(counted))
 	if svc.Deleted || able >= needed {
 		return ""
 	}
@@ -343,6 +346,10 @@ func (t *Train) hostShortageIn(svc *state.Service, stage int, orBlocked bool) st
 	if !blocked.IsEmpty() {
 		state = "can run a program"
 		missing = append(missing, t.describeBlocked(svc, blocked))
+	}
+	if !stranded.IsEmpty() {
+		state = "can switch"
+		missing = append(missing, "needed by their shards: "+t.ListHosts(stranded))
 	}
 	return fmt.Sprintf("a success needs %d of the %d hosts, and only %d %s (%s)", needed, fleet.Count(counted), able, state, strings.Join(missing, "; "))
 }

@@ -96,6 +96,9 @@ func isRepeatable(r *http.Request) bool {
 }
 
 func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
+	if router.answersReadiness(w, r) {
+		return
+	}
 	// Otherwise the server would read and discard the request's body as soon as the answer begins.
 	_ = http.NewResponseController(w).EnableFullDuplex()
 	if r.Trailer == nil && r.ContentLength < 0 {

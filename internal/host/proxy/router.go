@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
@@ -45,6 +46,8 @@ type routes struct {
 	expected bool
 	// holdUntil is the boot time until which waiting does not count towards a client's limit. A switch clears it.
 	holdUntil time.Duration
+	// advertised has the path that the http fronts answer themselves, or is nil.
+	advertised atomic.Pointer[api.Advertise]
 }
 
 // NewRouter returns a router that has no backend.
@@ -88,6 +91,9 @@ func (r *Router) Switch(next *Backend, permitted func() bool) bool {
 	if !permitted() {
 		r.backend = previous
 		return false
+	}
+	if next != nil {
+		r.Advertise(next.run)
 	}
 	r.holdUntil, r.expected = 0, false
 	close(r.switched)

@@ -51,6 +51,7 @@ func (m *Machine) Report() *api.ServiceReport {
 	addFact(m.keepsRolledBack(), api.Fact_KIND_KEEPS_ROLLED_BACK, m.stable().GetId())
 	addFact(m.leftBehind != nil, api.Fact_KIND_LEFT_BEHIND, m.leftBehind.GetId())
 	addFact(m.keepsHomeUnasked(), api.Fact_KIND_KEEPS_HOME, "")
+	addFact(m.isStopping(), api.Fact_KIND_STOPPING, "")
 	addFact(m.blocked(), api.Fact_KIND_BLOCKED, "")
 	report.Facts = append(report.Facts, m.oldProgramFacts()...)
 	// A relay hangs up on a host that has too many facts. The least urgent builds are the ones to leave out.

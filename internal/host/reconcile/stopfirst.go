@@ -29,6 +29,9 @@ func (m *Machine) makeWay(old *api.Program, next *api.Release, permitEnds time.D
 	if m.uncounted(old) {
 		return // the supervisor forgets a program that it has stopped, and its failure with it
 	}
+	if !m.hasLeftBalancers(old) {
+		return
+	}
 	if !m.exclusive(old.Release, next) {
 		delete(m.failedAt, next.Rollout) // Its failures beside that program call for no pause.
 		m.obstacle.madeWay = true

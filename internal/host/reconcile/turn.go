@@ -11,13 +11,18 @@ import (
 type turn struct {
 	program uint64        // the one that is left running meanwhile
 	latest  time.Duration // when the host stops waiting, even if it hears nothing more from the controllers
+	// firstDrainPermit is when the host got the first of its latest permits to drain.
+	firstDrainPermit time.Duration
 }
 
 // awaitsTurn reports whether to leave a program of a rolled-back release serving for now, because the rollback moves only a
-// few hosts at a time. Such a program is never started again, and its first fault ends the wait.
+// few hosts at a time. Such a program is never started again, and its first fault ends the wait. A deferred host waits too.
 func (m *Machine) awaitsTurn() bool {
 	p := m.serving()
-	if !p.GetHealthy() || faulty(p) || !slices.Contains(m.assigned.Leaving, p.Release.GetId()) {
+	if m.isDeferred(p) {
+		return true
+	}
+	if !p.GetHealthy() || faulty(p) && !m.mustKeepItsShardUp(p) || !slices.Contains(m.assigned.Leaving, p.Release.GetId()) {
 		return false
 	}
 	if m.turn.program != p.Id {

@@ -33,9 +33,9 @@ type Supervisor struct {
 // A Program is one run of a build.
 type Program struct {
 	*api.Program
-	// StartedAt is a true time. Those in the embedded message are on the host's boot clock.
-	StartedAt time.Duration
-	behaviour scenario.Behaviour
+	// These are true times. Those in the embedded message are on the host's boot clock.
+	StartedAt, StopAnnouncedAt time.Duration
+	behaviour                  scenario.Behaviour
 	// sick says that its own behaviour has made it fail its checks for good. failedChecks counts those that it has failed
 	// in a row because of an outage, and monitored says that the next has been scheduled.
 	sick, monitored bool
@@ -100,7 +100,7 @@ func (c *supervisorClient) Send(order *api.SupervisorOrder) {
 // announce sends the agent the supervisor's state.
 func (s *Supervisor) announce() {
 	c, process := s.client, s.Host.Programs
-	state := &api.SupervisorState{Version: 1, Done: c.done, AtNs: s.bootNs()}
+	state := &api.SupervisorState{Version: 1, Done: c.done, AtNs: s.bootNs(), Advertises: true}
 	for _, p := range s.Programs {
 		shown := proto.CloneOf(p.Program)
 		if p.failedChecks > 0 || !p.Healthy {
@@ -136,6 +136,14 @@ func (s *Supervisor) obey(order *api.SupervisorOrder) {
 				s.retire(old)
 			}
 			p.Phase, p.HealthySinceNs = api.Program_PHASE_SERVING, s.bootNs()
+		}
+	case *api.SupervisorOrder_AnnounceStop:
+		if p := s.serving(); p != nil && p.Id == o.AnnounceStop && p.StopAnnouncedNs == 0 {
+			p.StopAnnouncedNs, p.StopAnnouncedAt = s.bootNs(), s.Host.Programs.Now()
+		}
+	case *api.SupervisorOrder_CancelStop:
+		if p := s.find(o.CancelStop); p != nil {
+			p.StopAnnouncedNs = 0
 		}
 	case *api.SupervisorOrder_Stop:
 		if p := s.find(o.Stop); p != nil && (order.MakeWay == nil || s.bootNs() < order.MakeWay.ByNs) {

@@ -175,6 +175,8 @@ func runFields(r *api.Run, s *api.Service) fields {
 				}
 			}
 		},
+		// Has the front answer a readiness path for load balancers, and fail it before every planned stop. It needs an `http` front.
+		"advertise": section(&r.Advertise, advertiseFields),
 	}
 }
 
@@ -269,6 +271,9 @@ func rolloutFields(p *api.Policy) fields {
 				p.MaxUnavailable = v.amount()
 			}
 		},
+		// How many hosts stay healthy, whatever took the others down: a number for the whole service, or one for each value of a label, as
+		// in `{shard: 2}`. It may be 0. Default: 1 for each label of `max_unavailable.per`.
+		"min_healthy": func(v value) { p.MinHealthy = v.minHealthy() },
 	}
 }
 
@@ -278,6 +283,17 @@ func maxUnavailableFields(p *api.Policy) fields {
 		"total": func(v value) { p.MaxUnavailable = v.amount() },
 		// The same for each rack.
 		"per_rack": func(v value) { p.MaxUnavailablePerRack = v.amount() },
+		// The same for each value of a label, as in `{shard: 1}`. Hosts that are down for other reasons count against `min_healthy` instead.
+		"per": func(v value) { p.MaxUnavailablePer = v.amountsByLabel() },
+	}
+}
+
+func advertiseFields(a *api.Advertise) fields {
+	return fields{
+		// It gives 200 or 503, and never reaches the program. Default: `/ready`.
+		"path": text(&a.Path),
+		// How long it fails while the program still serves. A quarter of `rollback_deadline` at most. Default: `10s`.
+		"lead": positiveMillis(&a.LeadMs),
 	}
 }
 

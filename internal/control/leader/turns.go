@@ -1,0 +1,24 @@
+package leader
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+)
+
+// addTurns adds to a status the hosts that are drained, and those that wait for a turn which may be long in coming.
+func (s statusReader) addTurns(status *api.ServiceStatus, svc *state.Service) {
+	tracker := s.Tracker(svc.Name())
+	status.Drained, status.AwaitingDrain = s.SomeHosts(svc.Drained()), s.SomeHosts(roaring.AndNot(svc.ToDrain(), svc.Drained()))
+	status.NeededReplicas, status.DrainWaitsFor = s.SomeHosts(tracker.NeededReplicas(svc)), s.SomeHosts(tracker.DrainWaitsFor(svc))
+}
+
+// addTurnOfHost does the same for one host.
+func (s statusReader) addTurnOfHost(status *api.HostService, svc *state.Service, host uint32) {
+	tracker := s.Tracker(svc.Name())
+	status.Drained, status.Stopping = svc.Drained().Contains(host), tracker.IsStopping(svc, host)
+	if tracker.IsNeeded(svc, host) {
+		status.NeededBy = tracker.ShardThatNeeds(svc, host)
+	}
+}

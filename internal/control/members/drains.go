@@ -1,0 +1,107 @@
+package members
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/orders"
+	"github.com/fleetwave/fleetwave/internal/control/rejection"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file has the orders that drain hosts, and end a drain. An order only marks the hosts. Each service then gives them their turns.
+
+const (
+	// ShardsFrom is the version of the state from which hosts may be drained or deferred, and files may have bounds by label and
+	// run.advertise. An older leader would ignore all of those.
+	ShardsFrom = 4
+
+	longestTimedDrain = 365 * 24 * time.Hour
+)
+
+// OrderedToDrain returns the hosts whose programs an operator wants stopped. The caller must not change the set.
+func (d *directory) OrderedToDrain() *roaring.Bitmap { return d.draining }
+
+// changeDrain begins or ends the drain of the hosts that an order names or selects. A second order to drain a host replaces the first.
+func (reg Editor) changeDrain(by string, change *api.ChangeNodeRequest) error {
+	hosts, subject, err := reg.hostsMeantBy(change)
+	if err != nil {
+		return err
+	}
+	if change.Action == api.ChangeNodeRequest_ACTION_UNDRAIN {
+		if !hosts.Intersects(reg.draining) {
+			return rejection.NotFoundf("there is no drain to end among %s: `fleetwave hosts` shows which are drained", subject)
+		}
+		reg.setDrain(hosts, nil)
+		reg.Record(by, "ended the drain of %s%s", subject, fleet.Suffix(": ", change.Reason))
+		return nil
+	}
+
+	switch hosts.And(reg.AllHosts()); {
+	case reg.Version() < ShardsFrom:
+		return rejection.Conflictf("hosts can be drained once every controller has been upgraded")
+	case strings.TrimSpace(change.Reason) == "":
+		return rejection.Invalidf("draining a host needs a reason")
+	case change.ForMs < 0 || change.ForMs > longestTimedDrain.Milliseconds():
+		return rejection.Invalidf("a drain that ends by itself may last for up to a year")
+	case hosts.IsEmpty():
+		return rejection.Invalidf("%s has left the fleet", subject)
+	}
+	if services := reg.services.StoppedMostlyBy(hosts); len(services) > 0 && !change.AllowStop {
+		return rejection.Conflictf("this would leave over half of the hosts of %s drained: if you mean to stop most of a service, add --allow-stop",
+			fleet.FirstNames(services))
+	}
+	drain := &api.HostDrain{By: by, Reason: fleet.Line(change.Reason, maxSharedReasonBytes)}
+	if now := reg.Now(); change.ForMs > 0 {
+		drain.UntilFleetMs, drain.UntilUnixMs = now.FleetMs+change.ForMs, now.WallUnixMs+change.ForMs
+		subject += fmt.Sprint(" for ", fleet.Millis(change.ForMs))
+	}
+	reg.setDrain(hosts, drain)
+	reg.Record(by, "ordered the drain of %s: %s", subject, change.Reason)
+	return nil
+}
+
+// setDrain ends the hosts' drains if it is given none.
+func (reg Editor) setDrain(hosts *roaring.Bitmap, drain *api.HostDrain) {
+	reg.changeHosts(hosts, func(n *api.Node) { n.Drain = drain })
+}
+
+// ExpiredDrains returns the hosts whose drains are over at a fleet time.
+func (d *directory) ExpiredDrains(nowMs int64) *roaring.Bitmap {
+	expired := roaring.New()
+	for number := range roaring.Values(d.draining) {
+		until := d.Host(number).Drain.UntilFleetMs
+		Mark(expired, number, until != 0 && nowMs >= until)
+	}
+	return expired
+}
+
+// endDrains ends the drains of those of some hosts whose time is still up. An operator may just have prolonged one.
+func (reg Editor) endDrains(encoded []byte) error {
+	hosts, err := fleet.DecodeHosts(encoded)
+	if err != nil {
+		return rejection.Invalidf("%v", err)
+	}
+	if hosts.And(reg.ExpiredDrains(reg.Now().FleetMs)); !hosts.IsEmpty() {
+		reg.setDrain(hosts, nil)
+		reg.Record(orders.ByTrain, "ended the drains whose time was up (%d): %s", hosts.GetCardinality(), fleet.FirstNames(reg.HostNames(hosts)))
+	}
+	return nil
+}
+
+// AdoptDrains makes up for the orders that a restore has lost. It is given the hosts that a service's last goal shows to have been
+// drained since, and those that it shows to be back.
+func (reg Editor) AdoptDrains(drained, back *roaring.Bitmap) {
+	if drained = roaring.AndNot(roaring.And(drained, reg.AllHosts()), reg.draining); !drained.IsEmpty() {
+		reg.setDrain(drained, &api.HostDrain{By: orders.ByUnknown, Reason: "ordered before the restore"})
+		reg.Record(orders.ByTrain, "kept the drain of %s, whose order a restore has lost", fleet.FirstNames(reg.HostNames(drained)))
+	}
+	if back = roaring.And(back, reg.draining); !back.IsEmpty() {
+		reg.setDrain(back, nil)
+		reg.Record(orders.ByTrain, "ended the drain of %s, as an order did that a restore has lost", fleet.FirstNames(reg.HostNames(back)))
+	}
+}

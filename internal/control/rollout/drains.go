@@ -1,0 +1,57 @@
+package rollout
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// chooseDrains returns those of the hosts under an order to drain that get their turns now. A host that is down takes no place.
+func (r *replicas) chooseDrains(svc *state.Service, ordered *roaring.Bitmap, budget *turnBudget) *roaring.Bitmap {
+	if ordered.IsEmpty() {
+		return roaring.New()
+	}
+	if !fleet.BoundsUnavailable(svc.TurnPolicy()) { // One goes at a time, however many others are down.
+		budget.places = 1 - int(roaring.And(svc.Drained(), r.Reports.Present()).AndCardinality(roaring.AndNot(r.members, r.stopped)))
+	}
+	// A host that says nothing of its program, or cannot check it, may well be serving.
+	serving := roaring.Or(r.healthy, r.Reports.HostsWithAny(svc.Name(), api.Fact_KIND_UNCHECKED))
+	down := roaring.AndNot(ordered, serving)
+	chosen := roaring.Or(roaring.And(down, r.ended), budget.spared(roaring.AndNot(down, r.ended)))
+	return roaring.Or(chosen, budget.choose(roaring.And(ordered, serving)))
+}
+
+// DrainWaitsFor returns the hosts that are down, if a drain is waiting and they use up rollout.max_unavailable.
+func (t *Tracker) DrainWaitsFor(svc *state.Service) *roaring.Bitmap {
+	r, waiting := t.replicas, roaring.AndNot(svc.ToDrain(), svc.Drained())
+	if r.goal == nil || waiting.IsEmpty() || !r.HadTimeForReports() {
+		return roaring.New()
+	}
+	budget := r.idleBudget(svc)
+	if waiting.AndNot(budget.needed(waiting)); filter(waiting, budget.hasPlaceFor).IsEmpty() && !waiting.IsEmpty() {
+		return roaring.AndNot(budget.unavailable, r.switching.hosts)
+	}
+	return roaring.New()
+}
+
+// IsStopping reports whether a host's program is about to be stopped, or the host is drained and has yet to say that it runs nothing.
+func (t *Tracker) IsStopping(svc *state.Service, host uint32) bool {
+	if svc.Drained().Contains(host) && t.Reports.Present().Contains(host) {
+		return t.replicas.goal != svc.Goal || !t.replicas.stopped.Contains(host)
+	}
+	return t.Reports.Hosts(svc.Name(), api.Fact_KIND_STOPPING, "").Contains(host)
+}
+
+// EndDrains returns the command that ends the drains which have lasted as long as their orders said, or nil.
+func (t *Term) EndDrains() *api.Command {
+	if t.Now() < t.checkDrainsAt {
+		return nil
+	}
+	t.checkDrainsAt = t.Now() + checkSilenceEvery
+	if expired := t.State.ExpiredDrains(t.Stamp.FleetMs); !expired.IsEmpty() {
+		return &api.Command{Kind: &api.Command_EndDrains{EndDrains: fleet.EncodeHosts(expired)}}
+	}
+	return nil
+}

@@ -1,0 +1,47 @@
+package rollout
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// Endpoints are the hosts of a service that take clients under the same settings. See api.Endpoint.
+type Endpoints struct {
+	Run               *api.Run
+	Healthy, Doubtful *roaring.Bitmap
+}
+
+// Endpoints returns the hosts that a load balancer may use.
+func (t *Term) Endpoints(svc *state.Service) (all []Endpoints) {
+	name := svc.Name()
+	healthy := t.Reports.HostsWithAny(name, api.Fact_KIND_HEALTHY)
+	left := roaring.Or(healthy, t.Reports.HostsWithAny(name, api.Fact_KIND_SERVES))
+	if svc.Stable() != nil { // A program goes on serving without its agent.
+		left.Or(roaring.AndNot(svc.Counted(), t.Reports.ReportingOn(name)))
+	}
+	left.And(svc.Members())
+	left.AndNot(roaring.Or(svc.Drained(), t.Reports.Hosts(name, api.Fact_KIND_STOPPING, "")))
+
+	add := func(run *api.Run, hosts *roaring.Bitmap) {
+		if !hosts.IsEmpty() && run.GetListen() != "" {
+			all = append(all, Endpoints{run, roaring.And(hosts, healthy), roaring.AndNot(hosts, healthy)})
+		}
+		left = roaring.AndNot(left, hosts)
+	}
+	usual := svc.Spec.Run
+	if stable := svc.Stable(); stable != nil {
+		usual = stable.Run
+	}
+	for _, r := range slices.Concat(fleet.Releases(svc.Goal), svc.Good(), []*api.Release{svc.Latest().GetRelease()}) {
+		if r != nil && r.Run.GetListen() != usual.GetListen() {
+			add(r.Run, roaring.And(left, t.Reports.Hosts(name, api.Fact_KIND_SERVES, r.Id)))
+		}
+	}
+	add(usual, left)
+	return all
+}

@@ -1,0 +1,151 @@
+package rollout
+
+import (
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// Each turn changes the goal, which voids the permits that are in flight. So turns are handed out in batches, and less often
+// in a large fleet.
+const (
+	turnGap        = 200 * time.Millisecond
+	turnGapPerHost = 25 * time.Microsecond
+	looksPerGap    = 4
+	// silentTurn is how long a replica that falls silent in its turn keeps its place. By then a build that kills machines has had its verdict.
+	silentTurn = deadlySilence + fleet.ReportLife
+)
+
+// replicas follows which of a service's hosts can be relied on to stay up, and which are in the middle of a turn. It works that out from
+// the goal and the reports, so a new leader needs nothing from the last. It looks only now and then, and only at a service that has turns.
+// See journal/shards.md.
+type replicas struct {
+	*Term
+	standing
+	// switching are the hosts that a turn has taken down, or is about to. unconfirmed are all those that may have a turn left to use.
+	switching   stopwatch
+	unconfirmed *roaring.Bitmap
+	// rejoining have been ready for less than fleet.RejoinTime, so a balancer may have yet to send them clients.
+	rejoining stopwatch
+	witnesses witnesses
+	// reliable are the steady hosts that have not failed to prove it. Only they count towards what a shard must keep.
+	reliable *roaring.Bitmap
+
+	// looks counts the looks. The last was at this goal and this version of the service. The goal is nil while there are no turns.
+	looks    uint64
+	goal     *api.Goal
+	changed  uint64
+	nextLook time.Duration
+	// goalSeenAt is when that goal was first seen, and heard is the version of the reports at the last look.
+	goalSeenAt time.Duration
+	heard      uint64
+	// quietUntil is when the hosts whose turns were last taken back can no longer use them, and have said whether they did.
+	quietUntil time.Duration
+}
+
+// perLook keeps a decision until the next look. A command may have to be repeated at every step, while its permits run out.
+type perLook[T any] struct {
+	look  uint64
+	value T
+}
+
+func (cached *perLook[T]) get(r *replicas, decide func() T) T {
+	if cached.look != r.looks {
+		cached.look, cached.value = r.looks, decide()
+	}
+	return cached.value
+}
+
+func (r *replicas) hasTurns(svc *state.Service) bool {
+	onRecord := svc.Turns != nil || svc.DeferredHosts != nil || svc.DrainedHosts != nil
+	return onRecord || fleet.BoundsSwitching(svc.TurnPolicy()) || !svc.ToDrain().IsEmpty()
+}
+
+func (r *replicas) gap() time.Duration {
+	return turnGap + turnGapPerHost*time.Duration(fleet.Count(r.members))
+}
+
+// tooSoon reports whether hosts may still be acting on the last turns, or the leader is too new to know which hosts are down.
+func (r *replicas) tooSoon(svc *state.Service) bool {
+	return !r.HadTimeForReports() || r.Now() < r.quietUntil || r.Now() < r.leader.GoalPublishedAt(svc.Name())+r.gap() || r.Now() < r.goalSeenAt+r.gap()
+}
+
+// look must see each goal before the hosts do.
+func (r *replicas) look(svc *state.Service) {
+	if !r.hasTurns(svc) {
+		r.goal = nil
+		return
+	}
+	heard := r.Reports.VersionOf(svc.Name()) + r.Reports.VersionOfPresence()
+	if r.goal == svc.Goal && r.changed == svc.ChangedIndex && r.Now() < r.nextLook {
+		if heard != r.heard {
+			r.WakeAt(svc.Name(), r.nextLook)
+		}
+		return
+	}
+	if r.heard = heard; r.goal != svc.Goal {
+		r.goalSeenAt = r.Now()
+	}
+	now, present := r.standingUnder(svc, svc.Goal), r.Reports.Present()
+	var switching *roaring.Bitmap
+	switch {
+	case r.goal == nil:
+		switching, r.unconfirmed = fleet.Hosts(svc.Turns.GetAdmitted()), now.members.Clone()
+		r.standing, r.rejoining = now, stopwatch{hosts: roaring.New()}
+		r.witnesses = newWitnesses()
+	case r.goal != svc.Goal:
+		switching = roaring.Or(r.switching.hosts, r.standingUnder(svc, r.goal).steady)
+		r.unconfirmed.Or(roaring.Or(r.steady, switching))
+	default:
+		switching = r.switching.hosts.Clone()
+	}
+	if r.goal == nil || !r.HadTimeForReports() { // An earlier leader may have given any host a turn.
+		switching.Or(roaring.Or(roaring.And(svc.Drained(), present), roaring.And(svc.Counted(), now.holding)))
+	}
+	now.steady.AndNot(r.noteRejoining(svc, now))
+	r.witnesses.review(r.Now()-proofLife(fleet.Count(now.members)), now.steady)
+	r.reliable = roaring.AndNot(now.steady, r.witnesses.unproven)
+	r.unconfirmed.AndNot(now.steady)
+	switching.And(roaring.AndNot(now.members, roaring.Or(now.steady, now.ended)))
+	r.switching.update(r.Now(), switching)
+	r.switching.update(r.Now(), roaring.AndNot(switching, r.lapsedTurns(svc)))
+
+	r.standing, r.goal, r.changed = now, svc.Goal, svc.ChangedIndex
+	r.looks, r.nextLook = r.looks+1, r.Now()+r.gap()/looksPerGap
+}
+
+// noteRejoining goes by release, since a quick switch may show in no report.
+func (r *replicas) noteRejoining(svc *state.Service, now standing) *roaring.Bitmap {
+	takes := fleet.RejoinTime(svc.Spec.Run)
+	if takes == 0 {
+		return roaring.New()
+	}
+	ready, stayed := roaring.New(), roaring.New()
+	for release, hosts := range now.readyOn {
+		ready.Or(hosts)
+		if before := r.readyOn[release]; before != nil {
+			stayed.Or(roaring.And(hosts, before))
+		}
+	}
+	still := roaring.AndNot(roaring.And(r.rejoining.hosts, stayed), r.rejoining.joinedBy(stayed, r.Now()-takes))
+	r.rejoining.update(r.Now(), still)
+	r.rejoining.update(r.Now(), roaring.Or(still, roaring.AndNot(ready, stayed)))
+	return r.rejoining.hosts
+}
+
+// lapsedTurns returns the switching hosts that have taken so long that they count as dead, and no longer hold up their shards.
+func (r *replicas) lapsedTurns(svc *state.Service) *roaring.Bitmap {
+	const starts = 5 // The build's tries, its fallback and a second look.
+	run := svc.Spec.Run
+	longest := stallPatience + fleet.Millis(run.GetAdvertise().GetLeadMs()+run.GetDrainMs()+starts*run.GetHealth().GetStartTimeoutMs())
+	lapsed := r.presence.silent.joinedBy(r.switching.hosts, r.Now()-silentTurn)
+	if r.Now() >= r.switching.started+longest {
+		saving := r.Reports.Hosts(svc.Name(), api.Fact_KIND_AWAITS_EXIT, "")
+		lapsed.Or(r.switching.joinedBy(roaring.AndNot(r.switching.hosts, saving), r.Now()-longest))
+	}
+	return lapsed
+}

@@ -1,0 +1,118 @@
+package rollout
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file decides whose turn it is to leave a release that has been rolled back.
+
+// keptInAHurry is how many replicas a shard keeps while a rollback is behind time.
+const keptInAHurry = 1
+
+// NextTurnBack returns the next step of a rollback in which hosts take turns. Hosts that are not healthy need no turn and go
+// back by themselves, but they use up the bound while they do.
+func (t *Term) NextTurnBack(svc *state.Service) Decision {
+	turns := svc.Turns
+	began, ends := fleet.Millis(turns.BeganFleetMs), fleet.Millis(turns.EndsFleetMs)
+	waiting, admitted := roaring.AndNot(fleet.Hosts(turns.Waiting), svc.Drained()), fleet.Hosts(turns.Admitted)
+	lingering := roaring.New() // the waiting hosts that are healthy on a release that is being left
+	for _, release := range turns.Leaving {
+		lingering.Or(roaring.And(waiting, t.Reports.Hosts(svc.Name(), api.Fact_KIND_HEALTHY, release)))
+	}
+	switching := roaring.Or(roaring.And(admitted, svc.CountedOrPinned()), roaring.And(roaring.Or(admitted, waiting), t.Reports.Present()))
+	live := t.Tracker(svc.Name())
+	switching.And(roaring.AndNot(svc.Members(), roaring.Or(svc.Drained(), live.replicas.steady)))
+	switching.AndNot(roaring.Or(lingering, t.reportedOfStable(svc, api.Fact_KIND_HEALTHY, (*api.Release).GetId)))
+
+	// The turns end with the last host's switch, so that the next rollout does not add to it. They do not wait for a host that
+	// cannot run the stable release, since the next rollout may be what mends it.
+	broken := t.reportedOfStable(svc, api.Fact_KIND_KEEPS_FAILING, (*api.Release).GetRollout)
+	switching.AndNot(broken)
+	finished := lingering.IsEmpty() && !switching.Intersects(t.Reports.Present()) && t.allAccountedFor(waiting)
+	// Silent hosts go back at once if they return after the turns, so those go on while that could empty a shard.
+	spared := func() bool {
+		silent := roaring.AndNot(roaring.And(waiting, svc.CountedOrPinned()), t.Reports.Present())
+		return live.replicas.floors(boundsBack(svc, keptInAHurry)).needed(silent).IsEmpty()
+	}
+	if (finished && live.silentAreSpared.get(live.replicas, spared)) || t.Now() >= ends {
+		return Decision{Command: letSwitch(roaring.New())}
+	}
+
+	d := Decision{Wait: Waitf("hosts to take their turns to roll back, under rollout.max_unavailable: %d switching, %d waiting",
+		fleet.Count(switching), fleet.Count(lingering)).Until(ends), AgainWithin: Urgently}
+	choice := live.turnsBack.get(live.replicas, func() turnChoice {
+		budget := t.budgetOfTurns(svc, svc.Spec.Policy.MaxUnavailable, boundsBack(svc, math.MaxInt), switching)
+		c := turnChoice{chosen: roaring.New(), needed: budget.needed(lingering)}
+		if live.replicas.tooSoon(svc) {
+			return c
+		}
+		c.chosen = budget.choose(lingering)
+		c.chosen.Or(live.replicas.hurry(svc, lingering, c.chosen, fleet.Count(waiting)+fleet.Count(admitted), began, ends))
+		return c
+	})
+	if !choice.needed.IsEmpty() {
+		d.Wait.What += " (" + t.State.Host(choice.needed.Minimum()).Name + ": " + t.whyNeeded(svc, choice.needed.Minimum()) + ")"
+	}
+	if !choice.chosen.IsEmpty() {
+		d.Command = letSwitch(choice.chosen)
+	}
+	return d
+}
+
+// hurry returns more of a rollback's lingering hosts than those chosen, if it is behind time. The bounds yield to the deadline: no more
+// of all its hosts may be left than an even pace would leave by now. A shard's last replica waits until the turns end.
+func (r *replicas) hurry(svc *state.Service, lingering, chosen *roaring.Bitmap, all int, began, ends time.Duration) *roaring.Bitmap {
+	mayBeLeft := all - int(float64(all)*float64(r.Now()-began)/float64(ends-began))
+	if fleet.Count(lingering)-fleet.Count(chosen) <= mayBeLeft {
+		return roaring.New()
+	}
+	hurried := r.floors(boundsBack(svc, keptInAHurry))
+	hurried.places = fleet.Count(lingering) - mayBeLeft
+	hurried.choose(chosen)
+	return hurried.choose(roaring.AndNot(lingering, chosen))
+}
+
+// allAccountedFor reports whether each of the hosts is either reporting or has been silent for some time. Hosts that are only
+// moving to another relay, or to a new leader, must not be taken for gone.
+func (t *Term) allAccountedFor(hosts *roaring.Bitmap) bool {
+	absent := t.Reports.Absent()
+	if absent == nil || !t.HadTimeForReports() {
+		return false
+	}
+	return roaring.AndNot(roaring.And(hosts, t.State.AllHosts()), roaring.Or(absent, t.Reports.Present())).IsEmpty()
+}
+
+// boundsBack returns the bounds of a rollback, with so many replicas kept at most. A host that starts the stable release beside its
+// program goes on serving, and so is not kept on a bad build for its shard's sake.
+func boundsBack(svc *state.Service, mostKept int) []fleet.LabelBound {
+	stopsFirst := func(r *api.Release) bool { return r.GetRun().GetReplace() == api.Run_REPLACE_STOP_FIRST }
+	leftByStop := func(recall *api.Recall) bool {
+		return slices.Contains(svc.Turns.GetLeaving(), recall.Release) && stopsFirst(svc.Rollout(recall.Rollout).GetRelease())
+	}
+	orderedOut := svc.Goal.GetStopFirstThrough() != 0 || svc.Goal.GetForbidsSharing()
+	if !orderedOut && !slices.ContainsFunc(fleet.Releases(svc.Goal), stopsFirst) && !slices.ContainsFunc(svc.Recalls, leftByStop) {
+		mostKept = 0
+	}
+	bounds := fleet.LabelBounds(svc.Spec.Policy)
+	for i := range bounds {
+		bounds[i].Keep = min(bounds[i].Keep, mostKept)
+	}
+	return bounds
+}
+
+// reportedOfStable returns the hosts that report a fact about the stable release of their own stage, or that of their pin.
+func (t *Term) reportedOfStable(svc *state.Service, kind api.Fact_Kind, subject func(*api.Release) string) *roaring.Bitmap {
+	all := roaring.New()
+	for _, holding := range svc.Holdings() {
+		all.Or(roaring.And(holding.Hosts, t.Reports.Hosts(svc.Name(), kind, subject(holding.Release))))
+	}
+	return all
+}

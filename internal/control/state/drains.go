@@ -1,0 +1,32 @@
+package state
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+func (s nodeEffects) StoppedMostlyBy(hosts *roaring.Bitmap) (names []string) {
+	for _, svc := range s.Services() {
+		if svc.IsMostlyDrainedWith(hosts) {
+			names = append(names, svc.Name())
+		}
+	}
+	return names
+}
+
+// changeServiceAndDrains is changeService, and then has the orders to drain follow whatever a keep has found. A dry run may not do that,
+// since it shares the nodes.
+func (s *State) changeServiceAndDrains(cmd *api.Command) Result {
+	svc := s.services[cmd.Service]
+	if svc == nil || cmd.GetKeep() == nil {
+		return s.changeService(cmd)
+	}
+	before := fleet.Hosts(svc.DrainedHosts)
+	result := s.changeService(cmd)
+	if after := fleet.Hosts(svc.DrainedHosts); result.Err == nil && !svc.Deleted {
+		s.editMembers().AdoptDrains(roaring.AndNot(after, before), roaring.AndNot(before, after))
+	}
+	return result
+}

@@ -1,0 +1,136 @@
+package track
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/members"
+	"github.com/fleetwave/fleetwave/internal/control/rejection"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A deferred host keeps its assignment, but stops no healthy program until the leader has given it a turn. That is harmless whatever
+// the host has done meanwhile, so it is how a turn is taken back, and how hosts take turns outside a wave. It never holds up a rollback.
+
+// maxDeferredReleases bounds the releases that a deferral covers besides the good ones.
+const maxDeferredReleases = 64
+
+// CheckShardKeys refuses a file that some controller would misread.
+func CheckShardKeys(spec *api.Service, version uint32) error {
+	if (fleet.NamesLabels(spec.Policy) || spec.Run.GetAdvertise() != nil) && version < members.ShardsFrom {
+		return rejection.Conflictf("max_unavailable.per, min_healthy and run.advertise need every controller to be upgraded first. " +
+			"If the fleet has only just been created, try again in a second")
+	}
+	return nil
+}
+
+// Deferred returns the hosts that need a turn before they stop a healthy program.
+func (tr *Track) Deferred() *roaring.Bitmap { return fleet.Hosts(tr.DeferredHosts) }
+
+// TurnPolicy returns the policy whose bounds are in force.
+func (tr *Track) TurnPolicy() *api.Policy {
+	if running := tr.Running().GetPolicy(); fleet.BoundsSwitching(running) {
+		return running
+	}
+	return tr.Spec.Policy
+}
+
+// Defer has hosts wait for their turns, if the service has bounds. It belongs in the command that assigns them another release. They
+// may keep a good or a pinned release meanwhile, or one of those given.
+func (tr Editor) Defer(hosts *roaring.Bitmap, leaving ...*api.Release) {
+	if fleet.BoundsSwitching(tr.TurnPolicy()) && !hosts.IsEmpty() {
+		tr.DeferredHosts = fleet.EncodeHosts(roaring.Or(tr.Deferred(), hosts))
+		tr.cover(leaving)
+	}
+}
+
+// cover adds releases to those that deferred hosts may keep. When there are too many, the oldest stay, since a host that waits stays behind.
+func (tr Editor) cover(releases []*api.Release) {
+	for _, r := range releases {
+		if r != nil && !slices.ContainsFunc(tr.DeferredReleases, func(covered *api.Release) bool { return covered.Id == r.Id }) {
+			tr.DeferredReleases = append(tr.DeferredReleases, &api.Release{Id: r.Id, Build: r.Build, Rollout: r.Rollout})
+		}
+	}
+	if extra := len(tr.DeferredReleases) - maxDeferredReleases; extra > 0 {
+		tr.DeferredReleases = slices.Delete(tr.DeferredReleases, maxDeferredReleases/2, maxDeferredReleases/2+extra)
+	}
+}
+
+// ReleasesDeferralsCover returns the ids of the releases that a deferred host may keep.
+func (tr *Track) ReleasesDeferralsCover() (ids []string) {
+	for _, r := range slices.Concat(tr.Good(), tr.PinnedReleases(), tr.DeferredReleases) {
+		recalls := func(recall *api.Recall) bool { return recall.Release == r.Id && !recall.Superseded }
+		if !slices.Contains(ids, r.Id) && !tr.isTakenAway(r) && !slices.ContainsFunc(tr.Recalls, recalls) {
+			ids = append(ids, r.Id)
+		}
+	}
+	return ids
+}
+
+func (tr *Track) isTakenAway(r *api.Release) bool {
+	rollout := tr.Rollout(r.Rollout)
+	return rollout != nil && isUndone(rollout) || tr.Barred(r.Build) != nil || slices.Contains(tr.Withdrawn, r.Build)
+}
+
+func (tr *Track) deferral() *api.Deferral {
+	if tr.DeferredHosts == nil {
+		return nil
+	}
+	return &api.Deferral{Hosts: tr.DeferredHosts, Releases: tr.ReleasesDeferralsCover()}
+}
+
+// tidyDeferral comes before good releases are forgotten, since a deferred host may run one for longer than that.
+func (tr Editor) tidyDeferral() {
+	tr.deferBorrowed()
+	if tr.DeferredHosts == nil {
+		tr.DeferredReleases = nil
+		return
+	}
+	tr.DeferredReleases = slices.DeleteFunc(tr.DeferredReleases, tr.isTakenAway)
+	tr.cover(slices.DeleteFunc(slices.Clone(tr.Good()), tr.isTakenAway))
+}
+
+// deferMissing keeps the hosts that a success has done without from all switching at once, now or when they return.
+func (tr Editor) deferMissing(r *api.Rollout, proven *roaring.Bitmap) {
+	if fleet.KeepsReplicas(r.Policy) {
+		tr.Defer(roaring.AndNot(tr.HostsIn(int(r.StageIndex)), roaring.FastOr(proven, tr.Drained(), tr.outOfCountAsCanaries())))
+	}
+}
+
+// deferBorrowed has a host that stood in for canaries take a turn to go back, once the run that the last goal gives it has ended. After
+// an incident it may be the first of its shard to be up.
+func (tr Editor) deferBorrowed() {
+	if !fleet.KeepsReplicas(tr.Spec.Policy) {
+		return
+	}
+	for _, a := range tr.Goal.GetAssignments() {
+		if !fleet.IsCanaryGroup(a.Group) || !fleet.HasCandidate(tr.Goal, a) {
+			continue
+		}
+		borrowed := roaring.And(fleet.Hosts(a.Hosts), tr.Countable())
+		ended := slices.IndexFunc(tr.CanaryRuns, func(run *api.CanaryRun) bool { return run.Id == a.Release.Rollout })
+		if ended >= 0 && tr.CanaryRuns[ended].Result == api.CanaryRun_RESULT_FAILED {
+			tr.Defer(borrowed)
+		} else if ended >= 0 {
+			tr.Defer(borrowed, a.Release)
+		}
+	}
+}
+
+// changeTurns gives and takes back the turns that are no part of a wave.
+func (tr Editor) changeTurns(change *api.ChangeTurns) error {
+	sets, err := fleet.DecodeHostSets(change.GetDefer(), change.GetResume(), change.GetDrain(), change.GetUndrain())
+	if err != nil {
+		return rejection.Invalidf("%v", err)
+	}
+	deferred, resumed, drained, undrained := sets[0], sets[1], sets[2], sets[3]
+	tr.DeferredHosts = fleet.EncodeIfAny(roaring.Or(roaring.AndNot(tr.Deferred(), resumed), deferred))
+	if t := tr.Turns; TakingTurnsBack(t) {
+		t.Waiting = fleet.EncodeIfAny(roaring.Or(fleet.Hosts(t.Waiting), roaring.And(fleet.Hosts(t.Admitted), deferred)))
+		t.Admitted = fleet.EncodeIfAny(roaring.AndNot(fleet.Hosts(t.Admitted), deferred))
+	}
+	tr.changeDrained(drained, undrained)
+	return nil
+}

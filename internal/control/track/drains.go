@@ -1,0 +1,66 @@
+package track
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/orders"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A host that is under an order to drain goes on as before until its turn. From then on it is assigned nothing and is out of the count,
+// whatever its stage, pin or group of canaries. It keeps its builds and its data.
+
+// noHosts spares the services that have no drains some allocations at every step.
+var noHosts = roaring.New()
+
+// ToDrain returns the members that are under an order to drain, whether or not they have had their turn. Agents are never drained.
+// The caller must not change the set.
+func (tr *Track) ToDrain() *roaring.Bitmap {
+	if tr.registry.OrderedToDrain().IsEmpty() || tr.Name() == fleet.AgentService || tr.Deleted {
+		return noHosts
+	}
+	return roaring.And(tr.registry.OrderedToDrain(), tr.Members())
+}
+
+// Drained returns the members that have had their turn to drain. The caller must not change the set.
+func (tr *Track) Drained() *roaring.Bitmap {
+	if tr.DrainedHosts == nil {
+		return noHosts
+	}
+	return roaring.And(fleet.Hosts(tr.DrainedHosts), tr.Members())
+}
+
+// IsMostlyDrainedWith reports whether an order to drain some hosts would stop more of the members than before, and over half.
+func (tr *Track) IsMostlyDrainedWith(hosts *roaring.Bitmap) bool {
+	if tr.Name() == fleet.AgentService || tr.Deleted || !tr.Members().Intersects(hosts) {
+		return false
+	}
+	before := tr.ToDrain()
+	after := fleet.Count(roaring.Or(before, roaring.And(tr.Members(), hosts)))
+	return after > fleet.Count(before) && 2*after > fleet.Count(tr.Members())
+}
+
+func (tr *Track) drainAssignments() []*api.Assignment {
+	if tr.DrainedHosts == nil {
+		return nil
+	}
+	return []*api.Assignment{{Hosts: tr.DrainedHosts, Group: fleet.DrainedGroup}}
+}
+
+// changeDrained gives some hosts their turn to drain, and has others run their programs again.
+func (tr Editor) changeDrained(drain, undrain *roaring.Bitmap) {
+	// An operator may have ended a drain since the leader chose the host.
+	if drain = roaring.And(drain, tr.ToDrain()); !drain.IsEmpty() {
+		tr.registry.RecordRoutine(orders.ByTrain, "drained %s on %s", tr.Name(), fleet.FirstNames(tr.registry.HostNames(drain)))
+	}
+	if needed := roaring.And(undrain, tr.ToDrain()); !needed.IsEmpty() {
+		tr.registry.RecordRoutine(orders.ByTrain, "put off the drain of %s on %s, to keep enough healthy replicas",
+			tr.Name(), fleet.FirstNames(tr.registry.HostNames(needed)))
+	}
+	tr.DrainedHosts = fleet.EncodeIfAny(roaring.AndNot(roaring.Or(fleet.Hosts(tr.DrainedHosts), drain), undrain))
+	tr.Uncount(drain)
+	if r := tr.Running(); r != nil && !InLastWave(r) { // In the last wave, each would hold the rollout up for a whole bake.
+		tr.Recount(undrain)
+	}
+}
