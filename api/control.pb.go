@@ -153,18 +153,23 @@ const (
 	ChangeNodeRequest_ACTION_LABEL ChangeNodeRequest_Action = 5
 	// Lets a host retire itself.
 	ChangeNodeRequest_ACTION_ALLOW_LEAVE ChangeNodeRequest_Action = 6
+	// Has each service but the agent stop its program on a host, in its turn. The host is then out of that service's count.
+	ChangeNodeRequest_ACTION_DRAIN   ChangeNodeRequest_Action = 10500
+	ChangeNodeRequest_ACTION_UNDRAIN ChangeNodeRequest_Action = 10501
 )
 
 // Enum value maps for ChangeNodeRequest_Action.
 var (
 	ChangeNodeRequest_Action_name = map[int32]string{
-		0: "ACTION_UNSPECIFIED",
-		1: "ACTION_EXCLUDE",
-		2: "ACTION_INCLUDE",
-		3: "ACTION_RETIRE",
-		4: "ACTION_REVOKE",
-		5: "ACTION_LABEL",
-		6: "ACTION_ALLOW_LEAVE",
+		0:     "ACTION_UNSPECIFIED",
+		1:     "ACTION_EXCLUDE",
+		2:     "ACTION_INCLUDE",
+		3:     "ACTION_RETIRE",
+		4:     "ACTION_REVOKE",
+		5:     "ACTION_LABEL",
+		6:     "ACTION_ALLOW_LEAVE",
+		10500: "ACTION_DRAIN",
+		10501: "ACTION_UNDRAIN",
 	}
 	ChangeNodeRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -174,6 +179,8 @@ var (
 		"ACTION_REVOKE":      4,
 		"ACTION_LABEL":       5,
 		"ACTION_ALLOW_LEAVE": 6,
+		"ACTION_DRAIN":       10500,
+		"ACTION_UNDRAIN":     10501,
 	}
 )
 
@@ -5018,8 +5025,14 @@ type HostService struct {
 	Killed bool `protobuf:"varint,620,opt,name=killed,proto3" json:"killed,omitempty"`
 	// It serves a release that the controllers have no record of, as after a restore. serving_build is then empty.
 	ServesUnrecorded bool `protobuf:"varint,6100,opt,name=serves_unrecorded,json=servesUnrecorded,proto3" json:"serves_unrecorded,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The host has had its turn to drain, and is to run nothing.
+	Drained bool `protobuf:"varint,10500,opt,name=drained,proto3" json:"drained,omitempty"`
+	// Set if the host is among the status's needed_replicas: the shard that needs it, such as shard=17.
+	NeededBy string `protobuf:"bytes,10501,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
+	// Its program is about to be stopped, or the host is drained and it has yet to exit.
+	Stopping      bool `protobuf:"varint,10502,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostService) Reset() {
@@ -5122,6 +5135,27 @@ func (x *HostService) GetServesUnrecorded() bool {
 	return false
 }
 
+func (x *HostService) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
+func (x *HostService) GetNeededBy() string {
+	if x != nil {
+		return x.NeededBy
+	}
+	return ""
+}
+
+func (x *HostService) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
 type ChangeNodeRequest struct {
 	state  protoimpl.MessageState   `protogen:"open.v1"`
 	Key    string                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -5131,12 +5165,16 @@ type ChangeNodeRequest struct {
 	// For ACTION_LABEL.
 	SetLabels    map[string]string `protobuf:"bytes,160,rep,name=set_labels,json=setLabels,proto3" json:"set_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	RemoveLabels []string          `protobuf:"bytes,161,rep,name=remove_labels,json=removeLabels,proto3" json:"remove_labels,omitempty"`
-	// For ACTION_EXCLUDE and ACTION_INCLUDE, in place of name: the hosts that match when the order is carried out.
+	// For ACTION_EXCLUDE, ACTION_DRAIN and their opposites, in place of name: the hosts that match when the order is carried out.
 	Hosts *Selector `protobuf:"bytes,9300,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// For ACTION_EXCLUDE: only ACTION_INCLUDE ends the exclusion. Otherwise it also ends once a host has been away and is back.
 	UntilIncluded bool `protobuf:"varint,9301,opt,name=until_included,json=untilIncluded,proto3" json:"until_included,omitempty"`
 	// For ACTION_EXCLUDE with hosts: go ahead even if most of some service's hosts would then be out of the count.
-	Confirmed     bool `protobuf:"varint,9302,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed bool `protobuf:"varint,9302,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// For ACTION_DRAIN: if set, the drain ends by itself this long after the order.
+	ForMs int64 `protobuf:"varint,10500,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	// For ACTION_DRAIN: go ahead even if over half of some service's hosts would then run nothing.
+	AllowStop     bool `protobuf:"varint,10501,opt,name=allow_stop,json=allowStop,proto3" json:"allow_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5230,6 +5268,20 @@ func (x *ChangeNodeRequest) GetUntilIncluded() bool {
 func (x *ChangeNodeRequest) GetConfirmed() bool {
 	if x != nil {
 		return x.Confirmed
+	}
+	return false
+}
+
+func (x *ChangeNodeRequest) GetForMs() int64 {
+	if x != nil {
+		return x.ForMs
+	}
+	return 0
+}
+
+func (x *ChangeNodeRequest) GetAllowStop() bool {
+	if x != nil {
+		return x.AllowStop
 	}
 	return false
 }
@@ -6802,6 +6854,13 @@ type ServiceStatus struct {
 	// The hosts that are far behind the others in the running rollout.
 	Stragglers []*Stragglers `protobuf:"bytes,9301,rep,name=stragglers,proto3" json:"stragglers,omitempty"`
 	Pins       []*PinStatus  `protobuf:"bytes,9800,rep,name=pins,proto3" json:"pins,omitempty"`
+	// The members that have been drained, and those that are under such an order and wait for their turn.
+	Drained       *SomeHosts `protobuf:"bytes,10500,opt,name=drained,proto3" json:"drained,omitempty"`
+	AwaitingDrain *SomeHosts `protobuf:"bytes,10501,opt,name=awaiting_drain,json=awaitingDrain,proto3" json:"awaiting_drain,omitempty"`
+	// The hosts that are due to switch or to drain, and get no turn because their shard would keep too few healthy replicas.
+	NeededReplicas *SomeHosts `protobuf:"bytes,10502,opt,name=needed_replicas,json=neededReplicas,proto3" json:"needed_replicas,omitempty"`
+	// The hosts that are down, if they use up rollout.max_unavailable and so keep a drain waiting.
+	DrainWaitsFor *SomeHosts `protobuf:"bytes,10503,opt,name=drain_waits_for,json=drainWaitsFor,proto3" json:"drain_waits_for,omitempty"`
 	// Says how a hotfix stands that is being built, has just failed, or is on hosts. Unless it has failed, hotfix_id names it.
 	Hotfix        string `protobuf:"bytes,9801,opt,name=hotfix,proto3" json:"hotfix,omitempty"`
 	HotfixId      string `protobuf:"bytes,9802,opt,name=hotfix_id,json=hotfixId,proto3" json:"hotfix_id,omitempty"`
@@ -7185,6 +7244,34 @@ func (x *ServiceStatus) GetStragglers() []*Stragglers {
 func (x *ServiceStatus) GetPins() []*PinStatus {
 	if x != nil {
 		return x.Pins
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetDrained() *SomeHosts {
+	if x != nil {
+		return x.Drained
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetAwaitingDrain() *SomeHosts {
+	if x != nil {
+		return x.AwaitingDrain
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetNeededReplicas() *SomeHosts {
+	if x != nil {
+		return x.NeededReplicas
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetDrainWaitsFor() *SomeHosts {
+	if x != nil {
+		return x.DrainWaitsFor
 	}
 	return nil
 }
@@ -9951,7 +10038,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\ffleetwave.v1\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\vfleet.proto\"\x06\n" +
+	"\rcontrol.proto\x12\ffleetwave.v1\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\vfleet.proto\"\x06\n" +
 	"\x04Done\"\xde\x02\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
@@ -10361,7 +10448,7 @@ const file_control_proto_rawDesc = "" +
 	"\bservices\x18\x03 \x03(\v2\x19.fleetwave.v1.HostServiceR\bservices\x12\x1c\n" +
 	"\tprocessor\x18\x1e \x01(\tR\tprocessor\x12#\n" +
 	"\ragent_version\x18\x1f \x01(\tR\fagentVersion\x12/\n" +
-	"\x13supervisor_versions\x18  \x03(\tR\x12supervisorVersions\"\xc6\x02\n" +
+	"\x13supervisor_versions\x18  \x03(\tR\x12supervisorVersions\"\x9c\x03\n" +
 	"\vHostService\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
@@ -10374,7 +10461,10 @@ const file_control_proto_rawDesc = "" +
 	"\bfailures\x18\a \x01(\rR\bfailures\x12!\n" +
 	"\foverdue_from\x18\x14 \x01(\tR\voverdueFrom\x12\x17\n" +
 	"\x06killed\x18\xec\x04 \x01(\bR\x06killed\x12,\n" +
-	"\x11serves_unrecorded\x18\xd4/ \x01(\bR\x10servesUnrecorded\"\xd6\x04\n" +
+	"\x11serves_unrecorded\x18\xd4/ \x01(\bR\x10servesUnrecorded\x12\x19\n" +
+	"\adrained\x18\x84R \x01(\bR\adrained\x12\x1c\n" +
+	"\tneeded_by\x18\x85R \x01(\tR\bneededBy\x12\x1b\n" +
+	"\bstopping\x18\x86R \x01(\bR\bstopping\"\xb6\x05\n" +
 	"\x11ChangeNodeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12>\n" +
@@ -10385,10 +10475,13 @@ const file_control_proto_rawDesc = "" +
 	"\rremove_labels\x18\xa1\x01 \x03(\tR\fremoveLabels\x12-\n" +
 	"\x05hosts\x18\xd4H \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12&\n" +
 	"\x0euntil_included\x18\xd5H \x01(\bR\runtilIncluded\x12\x1d\n" +
-	"\tconfirmed\x18\xd6H \x01(\bR\tconfirmed\x1a<\n" +
+	"\tconfirmed\x18\xd6H \x01(\bR\tconfirmed\x12\x16\n" +
+	"\x06for_ms\x18\x84R \x01(\x03R\x05forMs\x12\x1e\n" +
+	"\n" +
+	"allow_stop\x18\x85R \x01(\bR\tallowStop\x1a<\n" +
 	"\x0eSetLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x98\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc0\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eACTION_EXCLUDE\x10\x01\x12\x12\n" +
@@ -10396,7 +10489,9 @@ const file_control_proto_rawDesc = "" +
 	"\rACTION_RETIRE\x10\x03\x12\x11\n" +
 	"\rACTION_REVOKE\x10\x04\x12\x10\n" +
 	"\fACTION_LABEL\x10\x05\x12\x16\n" +
-	"\x12ACTION_ALLOW_LEAVE\x10\x06\"'\n" +
+	"\x12ACTION_ALLOW_LEAVE\x10\x06\x12\x11\n" +
+	"\fACTION_DRAIN\x10\x84R\x12\x13\n" +
+	"\x0eACTION_UNDRAIN\x10\x85R\"'\n" +
 	"\x13RevokeTokensRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"\x9c\x02\n" +
 	"\x12CreateTokenRequest\x12\x10\n" +
@@ -10535,7 +10630,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xa1\x11\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x9b\x13\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -10596,7 +10691,11 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"stragglers\x18\xd5H \x03(\v2\x18.fleetwave.v1.StragglersR\n" +
 	"stragglers\x12,\n" +
-	"\x04pins\x18\xc8L \x03(\v2\x17.fleetwave.v1.PinStatusR\x04pins\x12\x17\n" +
+	"\x04pins\x18\xc8L \x03(\v2\x17.fleetwave.v1.PinStatusR\x04pins\x122\n" +
+	"\adrained\x18\x84R \x01(\v2\x17.fleetwave.v1.SomeHostsR\adrained\x12?\n" +
+	"\x0eawaiting_drain\x18\x85R \x01(\v2\x17.fleetwave.v1.SomeHostsR\rawaitingDrain\x12A\n" +
+	"\x0fneeded_replicas\x18\x86R \x01(\v2\x17.fleetwave.v1.SomeHostsR\x0eneededReplicas\x12@\n" +
+	"\x0fdrain_waits_for\x18\x87R \x01(\v2\x17.fleetwave.v1.SomeHostsR\rdrainWaitsFor\x12\x17\n" +
 	"\x06hotfix\x18\xc9L \x01(\tR\x06hotfix\x12\x1c\n" +
 	"\thotfix_id\x18\xcaL \x01(\tR\bhotfixId\"\xc9\x03\n" +
 	"\rServiceHealth\x12\x14\n" +
@@ -10854,7 +10953,7 @@ const file_control_proto_rawDesc = "" +
 	"\x16BOTTLENECK_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fBOTTLENECK_DISK\x10\x01\x12\x13\n" +
 	"\x0fBOTTLENECK_LINK\x10\x02\x12\x18\n" +
-	"\x14BOTTLENECK_PROCESSOR\x10\x032\xf3\x1c\n" +
+	"\x14BOTTLENECK_PROCESSOR\x10\x032\xcd\x1d\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -10892,7 +10991,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05Unpin\x12\x1a.fleetwave.v1.UnpinRequest\x1a\x12.fleetwave.v1.Done\x129\n" +
 	"\x06Hotfix\x12\x1b.fleetwave.v1.HotfixRequest\x1a\x12.fleetwave.v1.Done\x12;\n" +
 	"\aPublish\x12\x1c.fleetwave.v1.PublishRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
-	"\tListHosts\x12\x1e.fleetwave.v1.ListHostsRequest\x1a\x1f.fleetwave.v1.ListHostsResponse\x12A\n" +
+	"\tListHosts\x12\x1e.fleetwave.v1.ListHostsRequest\x1a\x1f.fleetwave.v1.ListHostsResponse\x12X\n" +
+	"\rListEndpoints\x12\".fleetwave.v1.ListEndpointsRequest\x1a#.fleetwave.v1.ListEndpointsResponse\x12A\n" +
 	"\n" +
 	"ChangeNode\x12\x1f.fleetwave.v1.ChangeNodeRequest\x1a\x12.fleetwave.v1.Node\x12R\n" +
 	"\vCreateToken\x12 .fleetwave.v1.CreateTokenRequest\x1a!.fleetwave.v1.CreateTokenResponse\x12E\n" +
@@ -11102,13 +11202,15 @@ var file_control_proto_goTypes = []any{
 	(*Incident)(nil),                    // 146: fleetwave.v1.Incident
 	(*PinStatus)(nil),                   // 147: fleetwave.v1.PinStatus
 	(*Proposal)(nil),                    // 148: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 149: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 150: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 151: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 152: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 153: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 154: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 155: fleetwave.v1.ListProvidersResponse
+	(*ListEndpointsRequest)(nil),        // 149: fleetwave.v1.ListEndpointsRequest
+	(*SetAccessRequest)(nil),            // 150: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 151: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 152: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 153: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 154: fleetwave.v1.Build
+	(*ListEndpointsResponse)(nil),       // 155: fleetwave.v1.ListEndpointsResponse
+	(*GetAccessResponse)(nil),           // 156: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 157: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
 	131, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
@@ -11203,190 +11305,196 @@ var file_control_proto_depIdxs = []int32{
 	90,  // 89: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
 	91,  // 90: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
 	147, // 91: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
-	89,  // 92: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	89,  // 93: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	89,  // 94: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	88,  // 95: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	87,  // 96: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	89,  // 97: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	89,  // 98: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	89,  // 99: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	89,  // 100: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	89,  // 101: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	89,  // 102: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	134, // 103: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
-	89,  // 104: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
-	0,   // 105: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
-	93,  // 106: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	132, // 107: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	143, // 108: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	97,  // 109: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	100, // 110: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	99,  // 111: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	97,  // 112: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	0,   // 113: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
-	138, // 114: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	137, // 115: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	141, // 116: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	127, // 117: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	128, // 118: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	129, // 119: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	130, // 120: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	131, // 121: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	141, // 122: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	112, // 123: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	112, // 124: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	136, // 125: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	109, // 126: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	131, // 127: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	112, // 128: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	148, // 129: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	148, // 130: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	110, // 131: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	110, // 132: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	5,   // 133: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	17,  // 134: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	18,  // 135: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	23,  // 136: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	17,  // 137: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 138: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	9,   // 139: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	12,  // 140: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	14,  // 141: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	25,  // 142: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	28,  // 143: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
-	30,  // 144: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	31,  // 145: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	32,  // 146: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	33,  // 147: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	35,  // 148: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
-	38,  // 149: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	40,  // 150: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	41,  // 151: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	39,  // 152: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	42,  // 153: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	53,  // 154: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	56,  // 155: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	52,  // 156: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	46,  // 157: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 158: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 159: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
-	47,  // 160: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
-	48,  // 161: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
-	49,  // 162: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
-	45,  // 163: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	58,  // 164: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	62,  // 165: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	64,  // 166: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	63,  // 167: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	149, // 168: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	150, // 169: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	67,  // 170: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	66,  // 171: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
-	68,  // 172: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	7,   // 173: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	74,  // 174: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	76,  // 175: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
-	77,  // 176: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	75,  // 177: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	75,  // 178: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	79,  // 179: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
-	71,  // 180: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	73,  // 181: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	78,  // 182: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	80,  // 183: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	82,  // 184: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	83,  // 185: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	83,  // 186: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	101, // 187: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	151, // 188: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	152, // 189: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	104, // 190: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	107, // 191: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	15,  // 192: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	106, // 193: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	102, // 194: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	108, // 195: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	109, // 196: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	116, // 197: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	118, // 198: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	113, // 199: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	115, // 200: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	51,  // 201: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
-	6,   // 202: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	4,   // 203: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	19,  // 204: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	24,  // 205: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	4,   // 206: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	4,   // 207: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	10,  // 208: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	13,  // 209: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	4,   // 210: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	26,  // 211: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	29,  // 212: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
-	153, // 213: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	140, // 214: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	140, // 215: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	34,  // 216: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	36,  // 217: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	140, // 218: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	4,   // 219: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	140, // 220: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	140, // 221: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	43,  // 222: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	55,  // 223: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	57,  // 224: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	4,   // 225: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	4,   // 226: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	4,   // 227: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	4,   // 228: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	4,   // 229: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
-	4,   // 230: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
-	4,   // 231: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
-	4,   // 232: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	59,  // 233: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	138, // 234: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	65,  // 235: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	4,   // 236: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	4,   // 237: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	154, // 238: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	4,   // 239: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	4,   // 240: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
-	69,  // 241: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	8,   // 242: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	4,   // 243: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	4,   // 244: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
-	78,  // 245: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	4,   // 246: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	4,   // 247: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	4,   // 248: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
-	72,  // 249: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	4,   // 250: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	81,  // 251: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	19,  // 252: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	4,   // 253: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	84,  // 254: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	84,  // 255: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	105, // 256: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	155, // 257: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	105, // 258: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	105, // 259: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	137, // 260: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	16,  // 261: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	4,   // 262: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	103, // 263: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	4,   // 264: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	111, // 265: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	117, // 266: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	4,   // 267: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	114, // 268: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	4,   // 269: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	4,   // 270: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
-	202, // [202:271] is the sub-list for method output_type
-	133, // [133:202] is the sub-list for method input_type
-	133, // [133:133] is the sub-list for extension type_name
-	133, // [133:133] is the sub-list for extension extendee
-	0,   // [0:133] is the sub-list for field type_name
+	89,  // 92: fleetwave.v1.ServiceStatus.drained:type_name -> fleetwave.v1.SomeHosts
+	89,  // 93: fleetwave.v1.ServiceStatus.awaiting_drain:type_name -> fleetwave.v1.SomeHosts
+	89,  // 94: fleetwave.v1.ServiceStatus.needed_replicas:type_name -> fleetwave.v1.SomeHosts
+	89,  // 95: fleetwave.v1.ServiceStatus.drain_waits_for:type_name -> fleetwave.v1.SomeHosts
+	89,  // 96: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	89,  // 97: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	89,  // 98: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	88,  // 99: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	87,  // 100: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	89,  // 101: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	89,  // 102: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	89,  // 103: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	89,  // 104: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	89,  // 105: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	89,  // 106: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	134, // 107: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
+	89,  // 108: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
+	0,   // 109: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
+	93,  // 110: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	132, // 111: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	143, // 112: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	97,  // 113: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	100, // 114: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	99,  // 115: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	97,  // 116: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	0,   // 117: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
+	138, // 118: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	137, // 119: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	141, // 120: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	127, // 121: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	128, // 122: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	129, // 123: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	130, // 124: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	131, // 125: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	141, // 126: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	112, // 127: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	112, // 128: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	136, // 129: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	109, // 130: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	131, // 131: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	112, // 132: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	148, // 133: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	148, // 134: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	110, // 135: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	110, // 136: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	5,   // 137: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	17,  // 138: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	18,  // 139: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	23,  // 140: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	17,  // 141: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 142: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	9,   // 143: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	12,  // 144: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	14,  // 145: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	25,  // 146: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	28,  // 147: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
+	30,  // 148: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	31,  // 149: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	32,  // 150: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	33,  // 151: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	35,  // 152: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
+	38,  // 153: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	40,  // 154: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	41,  // 155: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	39,  // 156: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	42,  // 157: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	53,  // 158: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	56,  // 159: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	52,  // 160: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	46,  // 161: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 162: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 163: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	47,  // 164: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
+	48,  // 165: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
+	49,  // 166: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
+	45,  // 167: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	58,  // 168: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	149, // 169: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
+	62,  // 170: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	64,  // 171: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	63,  // 172: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	150, // 173: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	151, // 174: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	67,  // 175: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	66,  // 176: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
+	68,  // 177: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	7,   // 178: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	74,  // 179: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	76,  // 180: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
+	77,  // 181: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	75,  // 182: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	75,  // 183: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	79,  // 184: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
+	71,  // 185: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	73,  // 186: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	78,  // 187: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	80,  // 188: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	82,  // 189: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	83,  // 190: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	83,  // 191: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	101, // 192: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	152, // 193: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	153, // 194: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	104, // 195: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	107, // 196: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	15,  // 197: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	106, // 198: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	102, // 199: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	108, // 200: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	109, // 201: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	116, // 202: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	118, // 203: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	113, // 204: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	115, // 205: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	51,  // 206: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
+	6,   // 207: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	4,   // 208: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	19,  // 209: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	24,  // 210: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	4,   // 211: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	4,   // 212: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	10,  // 213: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	13,  // 214: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	4,   // 215: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	26,  // 216: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	29,  // 217: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
+	154, // 218: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	140, // 219: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	140, // 220: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	34,  // 221: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	36,  // 222: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	140, // 223: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	4,   // 224: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	140, // 225: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	140, // 226: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	43,  // 227: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	55,  // 228: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	57,  // 229: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	4,   // 230: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	4,   // 231: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	4,   // 232: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	4,   // 233: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	4,   // 234: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
+	4,   // 235: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
+	4,   // 236: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
+	4,   // 237: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	59,  // 238: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	155, // 239: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
+	138, // 240: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	65,  // 241: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	4,   // 242: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	4,   // 243: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	156, // 244: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	4,   // 245: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	4,   // 246: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
+	69,  // 247: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	8,   // 248: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	4,   // 249: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	4,   // 250: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
+	78,  // 251: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	4,   // 252: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	4,   // 253: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	4,   // 254: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
+	72,  // 255: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	4,   // 256: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	81,  // 257: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	19,  // 258: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	4,   // 259: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	84,  // 260: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	84,  // 261: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	105, // 262: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	157, // 263: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	105, // 264: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	105, // 265: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	137, // 266: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	16,  // 267: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	4,   // 268: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	103, // 269: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	4,   // 270: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	111, // 271: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	117, // 272: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	4,   // 273: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	114, // 274: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	4,   // 275: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	4,   // 276: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
+	207, // [207:277] is the sub-list for method output_type
+	137, // [137:207] is the sub-list for method input_type
+	137, // [137:137] is the sub-list for extension type_name
+	137, // [137:137] is the sub-list for extension extendee
+	0,   // [0:137] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -11396,6 +11504,7 @@ func file_control_proto_init() {
 	}
 	file_commitstate_proto_init()
 	file_access_proto_init()
+	file_shards_proto_init()
 	file_fleet_proto_init()
 	file_control_proto_msgTypes[1].OneofWrappers = []any{}
 	file_control_proto_msgTypes[15].OneofWrappers = []any{}

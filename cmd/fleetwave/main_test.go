@@ -56,6 +56,8 @@ func scriptParams(files ...string) testscript.Params {
 			// These are in recovery_test.go.
 			"forget-past": forgetPast, "eventually-revoked": eventuallyRevoked, "movable-clock": movableClock, "age": age,
 			"list-revoked": listRevoked, "lurk": lurk,
+			// These are in balancer_test.go.
+			"balancer": startBalancer, "load": startLoad,
 			// This is in forge_test.go.
 			"forge": startForge,
 			// These are in signals_test.go.

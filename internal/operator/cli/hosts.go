@@ -76,6 +76,8 @@ func (a *app) hostsCommand() *cobra.Command {
 			"Let a host retire itself as it shuts down", "%s may now retire itself, with `fleetwave leave`."),
 		a.excludeCommand(),
 		a.includeCommand(),
+		a.drainHostsCommand(),
+		a.undrainCommand(),
 		required(a.nodeOrder("retire NAME", api.ChangeNodeRequest_ACTION_RETIRE,
 			"Remove a host, server or operator from the fleet, and revoke its key", "Retired %s."), "reason"),
 		required(a.nodeOrder("revoke NAME", api.ChangeNodeRequest_ACTION_REVOKE,
@@ -151,6 +153,9 @@ func hostState(h *api.HostStatus) string {
 			state += " (until back)"
 		}
 	}
+	if h.Node.Drain != nil && !h.Node.Retired {
+		state += ", " + describeDrain(h)
+	}
 	return state
 }
 
@@ -169,6 +174,7 @@ func describeHostService(h *api.HostStatus, s *api.HostService) string {
 	if s.GoalBuild != "" && s.GoalBuild != s.ServingBuild {
 		text += ", and should run " + short(s.GoalBuild)
 	}
+	text += describeTurn(s)
 	if s.Failures >= fleet.MaxFailuresReported {
 		text += fmt.Sprintf(", after %d failures or more", s.Failures)
 	} else if s.Failures > 0 {

@@ -56,6 +56,8 @@ type plan struct {
 	IgnoreAfterMs         int64  `json:"ignore_after_ms"`
 	MayIgnoreSlow         int    `json:"may_ignore_slow"`
 	IgnoreSlowAfterMs     int64  `json:"ignore_slow_after_ms"`
+	// Turns is absent unless hosts take turns.
+	Turns *turnsPlan `json:"turns,omitempty"`
 	// Stages is absent for a service that has none. Otherwise each has the waves, and Waves is absent.
 	Stages []stagePlan `json:"stages,omitempty"`
 	// Settings lists how the run section differs from what hosts run.
@@ -136,7 +138,7 @@ func (a *app) plan(ctx context.Context, service *api.Service) (*plan, error) {
 	if p.hostMove, err = a.hostsMoved(ctx, current, service); err != nil {
 		return nil, err
 	}
-	p.Warnings = a.limitWarnings(ctx, service.Run.GetLimits(), hosts.Hosts)
+	p.Warnings = append(a.limitWarnings(ctx, service.Run.GetLimits(), hosts.Hosts), p.Turns.warnings()...)
 	if visible == hidden {
 		p.Warnings = append(p.Warnings, "Your role cannot see the logins in addresses, or the paths of webhooks, so those are not compared.")
 	}
@@ -182,7 +184,7 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		if canaries.Contains(h.Node.Number) {
 			p.Canaries++
 			p.CanaryGroups = fleet.CanaryGroups(next, p.Canaries)
-		} else if h.Node.ExcludedBecause == "" {
+		} else if h.Node.ExcludedBecause == "" && h.Node.Drain == nil {
 			p.Hosts++
 			p.HostsByRegion[h.Node.Region]++
 			if !h.Present {
@@ -197,6 +199,7 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 	if bound := next.Policy.MaxUnavailablePerRack; bound != nil {
 		p.MaxUnavailablePerRack = fleet.DescribeAmount(bound)
 	}
+	p.Turns = planTurns(next, hosts, past)
 	p.MayIgnore, p.IgnoreAfterMs = fleet.MayIgnore(next.Policy, p.Hosts), next.Policy.IgnoreSilent.GetAfterMs()
 	p.MayIgnoreSlow, p.IgnoreSlowAfterMs = fleet.MayIgnoreSlow(next.Policy, p.Hosts, 0), next.Policy.IgnoreSlow.GetAfterMs()
 	p.Waves = waveSizes(&api.Rollout{Policy: next.Policy, HostCount: uint32(p.Hosts)})
@@ -282,9 +285,7 @@ func (a *app) printPlan(p *plan) {
 	if p.MaxUnavailable > 0 {
 		t.addf("Switching", "at most %s at once", count(p.MaxUnavailable, "host"))
 	}
-	if p.MaxUnavailablePerRack != "" {
-		t.addf("In a rack", "at most %s of its hosts switch at once", p.MaxUnavailablePerRack)
-	}
+	p.Turns.addTo(t)
 	if p.IgnoreAfterMs > 0 {
 		t.addf("Silence", "up to %s out of the count after %s", count(p.MayIgnore, "host"), millis(p.IgnoreAfterMs))
 	}

@@ -80,6 +80,9 @@ func serviceTable(services []*api.ServiceStatus, problems []diagnosis.Problem, n
 			if s.Excluded != nil {
 				healthy += fmt.Sprintf(", %d excluded", s.Excluded.Count)
 			}
+			if s.Drained != nil {
+				healthy += fmt.Sprintf(", %d drained", s.Drained.Count)
+			}
 			t.add(s.Service, short(s.StableBuild), short(cmp.Or(s.StableBuiltFrom, s.StableCommit)), healthy, s.QueuedCommits, serviceState(s, problems, nowMs)+describeOldPrograms(s.Health.GetOldPrograms()))
 		}
 	}
@@ -168,6 +171,7 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 		t.add("Hotfix", s.Hotfix)
 	}
 	addPins(t, s.Pins)
+	addDrains(t, s)
 	if s.Excluded != nil {
 		t.add("Excluded", diagnosis.Names(s.Excluded))
 	}

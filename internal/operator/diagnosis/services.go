@@ -48,6 +48,7 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 func serviceProblems(s *api.ServiceStatus) []Problem {
 	problems := slices.Concat(programsFailing(s), departedHosts(s), rollingBack(s), lateForRollback(s), blockedRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s), lostBuild(s),
 		droppedWebhooks(s), waitingForOrders(s), rejectedSettings(s), repeatedInVain(s), dataProblems(s))
+	problems = slices.Concat(problems, neededReplicas(s), blockedDrain(s))
 	for i := range problems {
 		problems[i].Subject, problems[i].Services = s.Service, []string{s.Service}
 	}
@@ -85,6 +86,11 @@ func programsFailing(s *api.ServiceStatus) (problems []Problem) {
 	isDown := tooMany(s, down) || s.LacksHosts != "" && down.GetCount() > 0
 	ofPrograms := incident.GetKind() == api.Incident_KIND_PROGRAMS
 	switch {
+	case health != nil && health.Hosts == 0 && s.Drained != nil:
+		problems = append(problems, Problem{
+			Kind: Outage, Grave: true, Title: s.Service + " has no hosts but drained ones",
+			Detail: sentences("An operator has drained " + Names(s.Drained)), Next: "run `fleetwave hosts undrain HOST`",
+		})
 	case health != nil && health.Hosts == 0 && s.StableBuild != "":
 		problems = append(problems, Problem{
 			Kind: Outage, Grave: true, Title: s.Service + " has no hosts",

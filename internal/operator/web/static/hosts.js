@@ -36,6 +36,9 @@ export function missingCard(r) {
     table(['Host', 'Reason'], missing.slice(0, maxMissingShown).map(m => [hostLink(m.name), m.reason])));
 }
 
+const describeTurn = ({drain}, s) => s?.neededBy ? `waits, since ${s.neededBy} has no healthy replica to spare`
+  : drain && `${!s || s.drained && !s.stopping ? 'drained' : 'draining'}: ${drain.reason}`;
+
 export const hostsFound = (query, {hosts, total}) => h('section',
   h('h2', query,
     h('small', hosts.length < total ? `${number(hosts.length)} of ${count(total, 'host')}` : count(total, 'host'))),
@@ -43,4 +46,5 @@ export const hostsFound = (query, {hosts, total}) => h('section',
     hosts.flatMap(host => (host.services.length ? host.services : [null]).map(s => [
       host.node.name, `${host.node.region} / ${host.node.rack || 'no rack'}`, s?.service, badge(hostState(host, s)),
       s?.servesUnrecorded ? 'not on record' : h('code', s?.servingBuild.slice(0, 8)), h('code', s?.goalBuild.slice(0, 8)), failures(s),
-      s?.trouble || host.node.excludedBecause && `excluded: ${host.node.excludedBecause}`, s && logLink(s.service, host.node.name)]))));
+      s?.trouble || describeTurn(host.node, s) || host.node.excludedBecause && `excluded: ${host.node.excludedBecause}`,
+      s && logLink(s.service, host.node.name)]))));

@@ -45,7 +45,7 @@ export function overview(services, problems, controllers) {
         h('a', {href: link({service: s.service})}, h('b', s.service)),
         [badge(serviceState(s, problems)), s.rollout?.stage && !s.rollout.ending && h('span.quiet', ` in ${s.rollout.stage}`)],
         h('div.share', healthBar(s), `${number(s.health?.healthy ?? 0)} of ${number(s.health?.hosts ?? 0)}`,
-          s.excluded && `, ${number(s.excluded.count)} excluded`),
+          s.excluded && `, ${number(s.excluded.count)} excluded`, s.drained && `, ${number(s.drained.count)} drained`),
         runs(s),
         s.queuedCommits > 0 && count(s.queuedCommits, 'commit'),
         s.rollout && h('span.quiet', `${clock(s.rollout.accepted)}, ${rolloutState(s.rollout)[1].toLowerCase()}`),

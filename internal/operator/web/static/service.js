@@ -108,7 +108,9 @@ function progressCard(status) {
       h('div.total', h('b', percent(status.counts.healthy, hosts)), h('span', `of ${count(hosts, 'host')} healthy on `,
         status.stages.length > 0 && status.rollout?.ending ? 'the builds of their stages'
           : [h('code', short(status.build)), status.build !== status.rollout?.release.build && ', the last good build'],
-        status.excluded && `; ${number(status.excluded.count)} more excluded`)),
+        status.excluded && `; ${number(status.excluded.count)} more excluded`,
+        status.drained && `; ${number(status.drained.count)} more drained`,
+        status.awaitingDrain && `; ${number(status.awaitingDrain.count)} waiting to drain`)),
       parts.map(([phase, n]) =>
         h(n ? 'div' : 'div.none', h('b', number(n)), h('span', h('i.swatch.' + phase), phases[phase])))),
     bar(parts, hosts));

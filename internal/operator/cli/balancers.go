@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/operator/discovery"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+func (a *app) endpointsCommand() *cobra.Command {
+	var labels []string
+	c := command("endpoints SERVICE [HOST]...", "List the hosts to which a load balancer should send clients",
+		a.connected(func(ctx context.Context, args []string) error {
+			for _, arg := range args[1:] {
+				if !strings.Contains(arg, "=") {
+					arg = "name=" + arg
+				}
+				labels = append(labels, arg)
+			}
+			selector, err := parseSelector(labels)
+			if err != nil {
+				return err
+			}
+			list, err := a.client.ListEndpoints(ctx, &api.ListEndpointsRequest{Service: args[0]})
+			if err != nil {
+				return err
+			}
+			list.Endpoints = discovery.Usable(slices.DeleteFunc(list.Endpoints, func(e *api.Endpoint) bool {
+				return !fleet.Selects(selector, &api.Node{Name: e.Host, Region: e.Labels["region"], Rack: e.Labels["rack"], Labels: e.Labels})
+			}))
+			t := newTable("HOST", "ADDRESS")
+			for _, e := range list.Endpoints {
+				t.add(e.Host, e.Address)
+			}
+			if slices.ContainsFunc(list.Endpoints, (*api.Endpoint).GetDoubtful) {
+				a.notef("Over half of these hosts are silent or unhealthy, so none is left out.")
+			}
+			return a.showf(list, "%s", t)
+		}))
+	c.Flags().StringArrayVarP(&labels, "label", "l", nil, "only hosts with `KEY=VALUE[,VALUE]`; name, region and rack count as labels")
+	return c
+}
+
+func (a *app) dnsCommand() *cobra.Command {
+	var listen string
+	c := command("dns", "Serve the healthy hosts to a load balancer, as [VALUE.KEY.]SERVICE.fleetwave",
+		a.connected(func(ctx context.Context, _ []string) error {
+			server, err := discovery.Listen(listen, a.client.ListEndpoints, slog.New(slog.NewTextHandler(a.stderr, nil)))
+			if err != nil {
+				return usageError("--listen: %w", err)
+			}
+			go func() {
+				for wait.Sleep(ctx, time.Minute) {
+					bestEffort(ctx, a.refreshCredentials)
+				}
+			}()
+			a.showf(map[string]string{"address": server.Address()}, "Answering DNS queries on %s.", server.Address())
+			return server.Serve(ctx)
+		}))
+	c.Flags().StringVar(&listen, "listen", "127.0.0.1:8600", "the loopback `ADDRESS` to serve on, by UDP and TCP")
+	return c
+}

@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/operator/diagnosis"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+const checkDrainEvery = 500 * time.Millisecond
+
+func (a *app) drainHostsCommand() *cobra.Command {
+	var (
+		lasts   time.Duration
+		andWait bool
+		labels  []string
+		c       *cobra.Command
+	)
+	request := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_DRAIN}
+	c = a.order("drain [HOST]...", "Stop the programs of hosts in turn, by name or as in rack=r12, and stop counting them",
+		func(ctx context.Context, key string, args []string) (err error) {
+			if request.ForMs = lasts.Milliseconds(); c.Flags().Changed("for") && request.ForMs <= 0 {
+				return usageError("--for must be positive, such as 2h")
+			}
+			if request.Name, request.Hosts, err = parseHosts(args, labels); err != nil {
+				return err
+			}
+			request.Key = key
+			node, err := a.client.ChangeNode(ctx, request)
+			if err != nil {
+				return orderError(err, key)
+			}
+			hosts := a.describeHostsOf(ctx, request)
+			if !andWait {
+				return a.showf(node, "Draining %s. Each service stops there in its turn, which `fleetwave hosts` shows.", hosts)
+			}
+			if err := a.awaitDrain(ctx, request); err != nil {
+				return afterOrder(err, "the drain was ordered, but has not been seen to finish")
+			}
+			return a.showf(node, "Drained %s.", hosts)
+		})
+	c.Flags().StringArrayVarP(&labels, "label", "l", nil, "the hosts with `KEY=VALUE[,VALUE]`; name, region and rack count as labels")
+	c.Flags().DurationVar(&lasts, "for", 0, "end the drain this `long` after the order (default: at hosts undrain)")
+	c.Flags().BoolVar(&andWait, "wait", false, "return only when the hosts report that their programs have exited")
+	c.Flags().BoolVar(&request.AllowStop, "allow-stop", false, "go ahead even if over half of the hosts of a service would be drained")
+	reasonFlag(c, &request.Reason)
+	return required(c, "reason")
+}
+
+func (a *app) undrainCommand() *cobra.Command {
+	return a.countOrder("undrain [HOST]...", "End a drain, so that the hosts start their programs again",
+		&api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_UNDRAIN},
+		func(hosts string, _ *api.Node) string { return "Ended the drain of " + hosts + "." })
+}
+
+// awaitDrain outlasts a change of leader. It says what it is waiting for whenever that changes.
+func (a *app) awaitDrain(ctx context.Context, order *api.ChangeNodeRequest) error {
+	selector := order.Hosts
+	if selector == nil {
+		selector = &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{order.Name}}}}
+	}
+	said, answeredAt := "", time.Now()
+	for wait.Sleep(ctx, checkDrainEvery) {
+		list, err := a.allHosts(ctx, &api.ListHostsRequest{Selector: selector}, 0)
+		if err != nil && time.Since(answeredAt) > time.Minute {
+			return err
+		} else if err != nil {
+			continue
+		}
+		answeredAt = time.Now()
+		if i := slices.IndexFunc(list.Hosts, func(h *api.HostStatus) bool { return h.Node.Drain == nil }); i >= 0 {
+			return fmt.Errorf("%s is not under an order to drain now", list.Hosts[i].Node.Name)
+		}
+		pending := pendingDrain(list.Hosts)
+		if pending == "" {
+			return nil
+		} else if pending != said {
+			a.notef("Waiting: %s.", pending)
+		}
+		said = pending
+	}
+	return errors.New("interrupted")
+}
+
+// pendingDrain describes the first program that may still be running on some hosts, or is empty.
+func pendingDrain(hosts []*api.HostStatus) string {
+	for _, h := range hosts {
+		for _, s := range h.Services {
+			switch where := s.Service + " on " + h.Node.Name; {
+			case s.Service == fleet.AgentService:
+			case s.NeededBy != "":
+				return where + " is needed by " + s.NeededBy
+			case !s.Drained:
+				return where + " has yet to get its turn"
+			case !h.Present:
+				return h.Node.Name + " is silent"
+			case s.ServingBuild != "" || s.Stopping:
+				return where + " is stopping"
+			}
+		}
+	}
+	return ""
+}
+
+// describeTurn continues a line about one service on a host.
+func describeTurn(s *api.HostService) string {
+	switch {
+	case s.NeededBy != "":
+		return ", and waits, since " + s.NeededBy + " has no healthy replica to spare"
+	case s.Stopping:
+		return ", and is stopping"
+	}
+	return ""
+}
+
+// addDrains adds the drained hosts to a service's status.
+func addDrains(t *table, s *api.ServiceStatus) {
+	if s.Drained != nil {
+		t.add("Drained", diagnosis.Names(s.Drained))
+	}
+	if s.AwaitingDrain != nil {
+		t.add("To drain", diagnosis.Names(s.AwaitingDrain))
+	}
+}
+
+func describeDrain(h *api.HostStatus) string {
+	drain, text := h.Node.Drain, "drained"
+	if pendingDrain([]*api.HostStatus{h}) != "" {
+		text = "draining"
+	}
+	if drain.UntilUnixMs != 0 {
+		text += " until " + when(&api.Stamp{WallUnixMs: drain.UntilUnixMs})
+	}
+	return text + ": " + drain.Reason
+}
