@@ -58,6 +58,8 @@ func scriptParams(files ...string) testscript.Params {
 			"list-revoked": listRevoked, "lurk": lurk,
 			// These are in balancer_test.go.
 			"balancer": startBalancer, "load": startLoad,
+			// These are in load_test.go.
+			"keeps-serving": keepsServing, "kept-serving": keptServing,
 			// This is in forge_test.go.
 			"forge": startForge,
 			// These are in signals_test.go.

@@ -115,14 +115,17 @@ func (b *builder) fetchHotfix(ctx context.Context, src *api.Source, h *api.Hotfi
 	} else if report.Base == report.Commit {
 		return badCommit("%s is on the branch: send it ahead with `fleetwave ship --commit %s`", h.Ref, fleet.Short(report.Commit))
 	}
-	if report.From = report.Base; h.OnTopOf == "" {
+	report.From = report.Base
+	if h.Live != "" && m.has(ctx, h.Live) {
+		if report.BaseIsLive, err = m.contains(ctx, h.Live, report.Base); err != nil {
+			return err
+		}
+	}
+	if h.OnTopOf == "" {
 		return nil
 	}
-	if onTop, err := m.includes(ctx, report.Commit, h.OnTopOf); err != nil {
+	if report.OnTop, err = m.includes(ctx, report.Commit, h.OnTopOf); err != nil || !report.OnTop {
 		return err
-	} else if !onTop {
-		return badCommit("%[1]s lacks commit %[2]s, which hosts run: run `git fetch origin '+refs/fleetwave/*:refs/fleetwave/*'` and "+
-			"`git rebase --onto %[2]s %[3]s %[1]s`, and push it", h.Ref, fleet.Short(h.OnTopOf), fleet.Short(report.Base))
 	}
 	// Hosts may run a commit that Fleetwave has made. What that leaves out is no part of the fix.
 	onTheBranch, err := m.includes(ctx, report.Base, h.From)
@@ -179,7 +182,7 @@ func (b *builder) reportCarriers(ctx context.Context, listed *api.GetServiceResp
 }
 
 // findCarriers returns the first commit that completes a hotfix's change: a merge of it, a squash, or the last of its cherry-picks. Before that
-// come those that may have brought a part of it.
+// come those that may have brought a part of it. Only the files count: a merge or a pick can name the hotfix, and leave its change out.
 func (m *mirror) findCarriers(ctx context.Context, h *api.Hotfix, head string) (carriers []string, err error) {
 	line, err := m.log(ctx, "--first-parent", head, "^"+h.From, "^"+cmp.Or(h.SearchAfter, h.From))
 	if err != nil {
@@ -189,21 +192,12 @@ func (m *mirror) findCarriers(ctx context.Context, h *api.Hotfix, head string) (
 	if err != nil {
 		return nil, err
 	}
-	merges, err := m.descendants(ctx, h.Commit, head)
-	if err != nil {
-		return nil, err
-	}
-	contains := func(id string) bool { return id == h.Commit || merges[id].Commit != nil }
 	touching, err := m.touchingFilesOf(ctx, h, head)
 	if err != nil {
 		return nil, err
 	}
 	for _, c := range line {
-		if len(own) == 1 && (isPickOf(c, own[0]) || isPickOf(own[0], c)) {
-			return []string{c.Id}, nil
-		} else if contains(c.Id) && !contains(c.firstParent()) {
-			return append(carriers, c.Id), nil
-		} else if !touching[c.Id] {
+		if !touching[c.Id] {
 			continue
 		}
 		isPart := slices.ContainsFunc(own, func(part commit) bool { return part.Id == c.Id || isPickOf(c, part) || isPickOf(part, c) })
@@ -237,7 +231,7 @@ func (m *mirror) touchingFilesOf(ctx context.Context, h *api.Hotfix, head string
 	return setOf(strings.Fields(ids)), err
 }
 
-// isPickOf goes by the line that `git cherry-pick -x` adds. Nothing else shows a pick whose conflicts somebody has resolved.
+// isPickOf goes by the line that `git cherry-pick -x` adds.
 func isPickOf(c, original commit) bool {
 	return strings.Contains(c.body, "(cherry picked from commit "+original.Id+")")
 }

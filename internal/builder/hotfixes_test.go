@@ -27,6 +27,15 @@ func TestAHotfixIsFoundHoweverItIsMerged(t *testing.T) {
 			w.git("merge", "--no-edit", "fix")
 			return []string{w.git("rev-parse", "HEAD")}
 		},
+		"by a merge that leaves it out": func(w *world, _ []string) []string {
+			w.git("merge", "--no-edit", "-s", "ours", "fix")
+			return nil
+		},
+		"by a merge that leaves out what conflicts": func(w *world, _ []string) []string {
+			w.commitFiles("a", "something else")
+			w.git("merge", "--no-edit", "-X", "ours", "fix")
+			return nil
+		},
 		"squashed": func(w *world, _ []string) []string {
 			w.git("merge", "--squash", "fix")
 			return []string{w.commit("Squashed")}
@@ -67,15 +76,18 @@ func TestOnlyABranchOrTagOnTopOfWhatHostsRunIsAHotfix(t *testing.T) {
 	b.pollDir = t.TempDir()
 	fetch := func(ref, onTopOf string) (*api.HotfixReport, error) {
 		report := &api.HotfixReport{}
-		return report, b.fetchHotfix(t.Context(), w.service.Source, &api.Hotfix{Ref: ref, OnTopOf: onTopOf, From: onTopOf}, report)
+		return report, b.fetchHotfix(t.Context(), w.service.Source, &api.Hotfix{Ref: ref, OnTopOf: onTopOf, From: onTopOf, Live: onTopOf}, report)
 	}
 	for _, ref := range []string{"fix", "v1", "refs/tags/both"} {
-		if got, err := fetch(ref, h.OnTopOf); err != nil || got.Commit != parts[1] || got.Base != h.OnTopOf || got.From != h.OnTopOf {
+		if got, err := fetch(ref, h.OnTopOf); err != nil || got.Commit != parts[1] || got.Base != h.OnTopOf || got.From != h.OnTopOf || !got.OnTop {
 			t.Errorf("%s gives %v, %v", ref, got, err)
 		}
 	}
+	if got, err := fetch("fix", w.git("rev-parse", "main")); err != nil || got.OnTop || !got.BaseIsLive {
+		t.Errorf("a ref that is behind the hosts gives %v, %v", got, err)
+	}
 	for ref, want := range map[string]string{
-		"typo": "no branch or tag", "refs/pull/1/head": "no branch or tag", "both": "both a branch and a tag", "main": "ship --commit", "fix": "which hosts run",
+		"typo": "no branch or tag", "refs/pull/1/head": "no branch or tag", "both": "both a branch and a tag", "main": "ship --commit",
 	} {
 		_, err := fetch(ref, w.git("rev-parse", "main"))
 		if failure, _ := commitFailure(err); !strings.Contains(failure, want) {

@@ -95,8 +95,10 @@ func (r Contents) isBuildOf(c *api.Commit) bool {
 
 // Has reports whether the release has a commit's change.
 func (r Contents) Has(c *api.Commit) bool {
-	if c == nil || slices.Contains(r.release.GetWithout(), c.Id) {
+	if c == nil || r.release == nil || slices.Contains(r.release.Without, c.Id) {
 		return false
+	} else if r.tip == nil && r.br.HotfixIn(r.release) != nil {
+		return r.br.ContentsOf(r.br.BranchPartOf(r.release)).Has(c)
 	} else if r.tip == nil {
 		return r.lostTipFollows(c)
 	}
@@ -146,9 +148,9 @@ func (r Contents) recoveredAt() *api.Stamp {
 	return nil
 }
 
-// MayBeMadeByHandFrom reports whether the release was shipped from a folder after c had shipped, as a hotfix is.
+// MayBeMadeByHandFrom reports whether the release was shipped from a folder after c had shipped.
 func (r Contents) MayBeMadeByHandFrom(c *api.Commit) bool {
-	return r.release != nil && r.tip == nil && r.release.Commit == "" && c.ShippedIn != ""
+	return r.release != nil && r.tip == nil && r.release.Commit == "" && c.ShippedIn != "" && r.br.HotfixIn(r.release) == nil
 }
 
 // mayHave is Has, but also true of a dropped commit that may have been an ancestor of a dropped tip.

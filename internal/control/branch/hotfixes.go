@@ -12,8 +12,8 @@ import (
 )
 
 // A hotfix is a ref that builders build on top of what hosts run. It is pending until its rollout starts, and active for as long as hosts
-// have its build. No commit departs while one is pending, and none without its change while one is active. Builders find the commits that
-// bring that change to the branch, which are its carriers. Package track has the orders and the rollout.
+// have its build, unless an order ends it. No commit departs while one is pending, and none without its change while one is active. Builders
+// find the commits that bring that change to the branch, which are its carriers. Package track has the orders and the rollout.
 
 // maxCarriers bounds what a builder may report.
 const maxCarriers = 100
@@ -29,19 +29,39 @@ func (br *Branch) PendingHotfix() *api.Hotfix {
 // HotfixIn returns the hotfix whose build a release has, or nil. It is nil too if some commit of the branch has given the same bytes.
 func (br *Branch) HotfixIn(r *api.Release) *api.Hotfix {
 	for _, h := range slices.Backward(br.Hotfixes) {
-		if h.Rollout != "" && h.Build == r.GetBuild() && r.GetCommit() == "" {
+		if h.Rollout != "" && h.Build != "" && h.Build == r.GetBuild() && r.GetCommit() == "" {
 			return h
 		}
 	}
 	return nil
 }
 
-// ActiveHotfix returns the one that the first stage is getting, or else has, or nil.
+// ActiveHotfix returns the one that the first stage is getting, or else has, unless an order has ended it. It returns nil if there is none.
 func (br *Branch) ActiveHotfix() *api.Hotfix {
-	if r := br.hosts.Running(); r.GetStageIndex() == 0 && br.HotfixIn(r.GetRelease()) != nil {
-		return br.HotfixIn(r.Release)
+	if len(br.Hotfixes) == 0 {
+		return nil
 	}
-	return br.HotfixIn(br.hosts.Stable())
+	if r := br.hosts.Running(); r.GetStageIndex() == 0 {
+		if h := br.HotfixIn(r.GetRelease()); h != nil && h.EndedBy == "" {
+			return h
+		}
+	}
+	if h := br.HotfixIn(br.hosts.Stable()); h.GetEndedBy() == "" {
+		return h
+	}
+	return nil
+}
+
+// BranchPartOf returns a release that has the commits of the branch that another has, and nothing else. It is nil if those are unknown.
+func (br *Branch) BranchPartOf(r *api.Release) *api.Release {
+	if h := br.HotfixIn(r); h != nil {
+		return &api.Release{Commit: h.Live, Without: h.Without}
+	} else if r.GetCommit() != "" {
+		return r
+	} else if tip := br.ContentsOf(r).tip; tip != nil {
+		return &api.Release{Commit: tip.Id}
+	}
+	return nil
 }
 
 // isMerged reports whether the branch has a hotfix's carriers, and has reverted none.
@@ -52,14 +72,34 @@ func (br *Branch) isMerged(h *api.Hotfix) bool {
 	})
 }
 
+// carries reports whether a commit's tree has a hotfix's change. The commit may be nil.
+func (br *Branch) carries(c *api.Commit, h *api.Hotfix) bool {
+	return c != nil && br.isMerged(h) && !slices.ContainsFunc(h.Carriers, func(id string) bool {
+		return br.CommitByID(id).Seq > c.Seq || slices.Contains(c.Without, id)
+	})
+}
+
 // losesHotfix reports whether to ship a commit's tree would undo a hotfix, or get in the way of one.
 func (br *Branch) losesHotfix(c *api.Commit) bool {
-	if h := br.ActiveHotfix(); h != nil && br.PendingHotfix() == nil {
-		return !br.isMerged(h) || slices.ContainsFunc(h.Carriers, func(id string) bool {
-			return br.CommitByID(id).Seq > c.Seq || slices.Contains(c.Without, id)
-		})
+	h := br.ActiveHotfix()
+	return br.PendingHotfix() != nil || h != nil && !br.carries(c, h)
+}
+
+// CheckKeepsHotfix refuses an operator's build that could take a hotfix from any host, even for a while. The commit may be nil.
+func (br *Branch) CheckKeepsHotfix(build string, commit *api.Commit) error {
+	const remedy = "if that is meant, add --replace-hotfix"
+	pending, h, running := br.PendingHotfix(), br.ActiveHotfix(), br.hosts.Running()
+	switch {
+	case pending != nil:
+		return rejection.Conflictf("the hotfix %s of %s has yet to ship, and this would call it off: "+remedy, pending.Ref, br.Name())
+	case h == nil:
+	case running.GetId() == h.Rollout && len(running.Waves) > 0, running.GetId() == h.Rollout && build != h.Build:
+		return rejection.Conflictf("rollout %[1]s is giving hosts the hotfix %[2]s, and this would take it away again: wait with `fleetwave watch %[1]s` or, "+remedy,
+			running.Id, h.Ref)
+	case build != h.Build && !br.carries(commit, h):
+		return rejection.Conflictf("hosts run the hotfix %s of %s, and this build is not known to have its change: "+remedy, h.Ref, br.Name())
 	}
-	return br.PendingHotfix() != nil
+	return nil
 }
 
 // WaitForHotfix says what a hotfix makes every commit wait for, or is empty.
@@ -90,25 +130,33 @@ func (br *Branch) HotfixForBuilders() *api.Hotfix {
 	return h
 }
 
-// DescribeHotfix says in one sentence how the hotfix stands that matters now. It is empty if there is none.
-func (br *Branch) DescribeHotfix() string {
-	newest, h := lists.At(br.Hotfixes, len(br.Hotfixes)-1), br.ActiveHotfix()
-	var state string
-	switch justFailed := newest.GetFailure() != "" && newest.Ordered.FleetMs > br.hosts.Latest().GetAccepted().GetFleetMs(); {
-	case br.PendingHotfix() != nil && newest.Build == "":
-		h, state = newest, "builders have yet to build it"
-	case br.PendingHotfix() != nil:
-		h, state = newest, "it is built, and waits for the running rollout or for hosts"
-	case justFailed && h == nil:
-		h, state = newest, "it has not shipped: "+fleet.Line(newest.Failure, fleet.MaxTroubleBytes)
-	case h == nil:
-		return ""
-	case br.isMerged(h):
-		state = "the branch has its change, and the next build with commit " + fleet.Short(h.Carriers[len(h.Carriers)-1]) + " replaces it"
-	default:
-		state = "no commit ships until the branch has its change"
+// DescribeHotfixes says how the active hotfix stands, and the newest one if that is pending or has just failed.
+func (br *Branch) DescribeHotfixes() (all []*api.HotfixStatus) {
+	add := func(h *api.Hotfix, holds bool, state string) {
+		all = append(all, &api.HotfixStatus{Id: h.Id, Ref: h.Ref, Holds: holds, Description: fmt.Sprintf("%s%s, by %s%s: %s%s",
+			h.Ref, fleet.Suffix(" at commit ", fleet.Short(h.Commit)), h.By, fleet.Suffix(", for ", h.Reason), state, fleet.Suffix("; it lacks ", h.Lacks))})
 	}
-	return fmt.Sprintf("%s%s, by %s%s: %s", h.Ref, fleet.Suffix(" at commit ", fleet.Short(h.Commit)), h.By, fleet.Suffix(", for ", h.Reason), state)
+	if h := br.ActiveHotfix(); h != nil && br.isMerged(h) {
+		add(h, true, "the branch has its change, and the next build with commit "+fleet.Short(h.Carriers[len(h.Carriers)-1])+" replaces it")
+	} else if h != nil {
+		add(h, true, "no commit ships until the branch has its change")
+	}
+	newest, latest := lists.At(br.Hotfixes, len(br.Hotfixes)-1), br.hosts.Latest()
+	switch {
+	case newest == nil:
+	case newest == br.PendingHotfix() && newest.Build == "":
+		add(newest, true, "builders have yet to build it")
+	case newest == br.PendingHotfix() && br.hosts.Running() != nil:
+		add(newest, true, fmt.Sprintf("it is built, and waits for rollout %[1]s to end, or for `fleetwave abort %[1]s`", latest.Id))
+	case newest == br.PendingHotfix():
+		add(newest, true, "it is built, and about to start")
+	case newest.EndedBy != "":
+	case newest.Failure != "" && (br.ActiveHotfix() != nil || newest.Ordered.FleetMs >= latest.GetAccepted().GetFleetMs()):
+		add(newest, false, "it has not shipped: "+fleet.Line(newest.Failure, fleet.MaxTroubleBytes))
+	case latest.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK && newest.Rollout == latest.Id:
+		add(newest, false, "it was rolled back: "+fleet.Line(latest.Ending.Reason, fleet.MaxTroubleBytes))
+	}
+	return all
 }
 
 // reportHotfix takes a builder's report. The first to name the ref's commit settles that, so that any other builder builds the same.
@@ -132,7 +180,7 @@ func (br Editor) reportHotfix(report *api.HotfixReport) error {
 	case report.Commit == "" || max(len(report.Commit), len(report.From)) > 64 || h.Commit != "" && h.Commit != report.Commit:
 		return rejection.Conflictf("the hotfix %s of %s is not of commit %s", h.Ref, br.Name(), fleet.Short(report.Commit))
 	case h.Commit == "":
-		h.Commit, h.From, h.Failure = report.Commit, report.From, br.whyNotOnTopOfHosts(h, report.Base)
+		br.resolveHotfix(h, report)
 	case report.Build != "" && br.Build(report.Build) == nil:
 		return rejection.NotFoundf("build %s has not been registered", fleet.Short(report.Build))
 	default:
@@ -141,26 +189,80 @@ func (br Editor) reportHotfix(report *api.HotfixReport) error {
 	return nil
 }
 
-// whyNotOnTopOfHosts refuses a ref that would take commits of the branch along, past the canaries and any freeze or hold. Base is the
-// newest that it has.
-func (br *Branch) whyNotOnTopOfHosts(h *api.Hotfix, base string) string {
-	live, newest := br.CommitByID(h.Live), br.CommitByID(base)
-	brought := func(c *api.Commit) bool {
-		return c.Seq > live.GetSeq() && c.Seq <= newest.Seq && !c.Ignored && !c.Dropped
+// resolveHotfix takes the commit that a pending hotfix's ref points to. It changes nothing for hosts.
+func (br Editor) resolveHotfix(h *api.Hotfix, report *api.HotfixReport) {
+	h.Commit, h.From = report.Commit, report.From
+	if same := br.hotfixWithCommit(h.Commit); same != nil {
+		h.Rollout, same.EndedBy = same.Rollout, ""
+		return
 	}
-	if h.Live == "" || base == h.Live || newest != nil && !slices.ContainsFunc(br.Commits, brought) {
-		return ""
+	var rebase string
+	if h.OnTopOf != "" {
+		rebase = fmt.Sprintf("run `git fetch origin '+refs/fleetwave/*:refs/fleetwave/*'` and `git rebase --onto %s %s %s`, and push it",
+			fleet.Short(h.OnTopOf), fleet.Short(report.Base), h.Ref)
+	} else if h.Live != "" {
+		rebase = fmt.Sprintf("run `git rebase --onto %s %s %s`, and push it", fleet.Short(h.Live), fleet.Short(report.Base), h.Ref)
 	}
-	return fmt.Sprintf("%[1]s has commits of the branch that hosts do not run: take its own to what they do with `git rebase --onto %[2]s %[3]s %[1]s`, and push it",
-		h.Ref, fleet.Short(h.OnTopOf), fleet.Short(base))
+	lacks := br.whatHotfixLacks(h, report)
+	switch {
+	case br.bringsOtherCommits(h, report):
+		h.Failure = h.Ref + " has commits of the branch that hosts do not run" + fleet.Suffix(": ", rebase)
+	case lacks != "" && !h.ReplaceLive:
+		h.Failure = fmt.Sprintf("%s lacks %s: %s. To ship it as it is, add --replace-live", h.Ref, lacks, rebase)
+	case lacks != "":
+		if h.Lacks, h.Without = lacks, nil; report.BaseIsLive {
+			h.Live = report.Base
+		}
+		br.registry.Record(h.By, "has the hotfix %s of %s go ahead, although it lacks %s", h.Ref, br.Name(), lacks)
+	}
 }
 
-// EndHotfixes lets any commit ship again that is at least as new as the head is now. The fix may have been merged a moment ago.
-func (br Editor) EndHotfixes() {
-	if br.ActiveHotfix() != nil {
-		if br.StartFloor(); br.FrozenBecause == "" {
-			br.settleFloor()
-		}
+// hotfixWithCommit returns the hotfix that the first stage is getting, or else has, if it is of this commit.
+func (br *Branch) hotfixWithCommit(commit string) *api.Hotfix {
+	release := br.hosts.Stable()
+	if r := br.hosts.Running(); r != nil && r.StageIndex == 0 {
+		release = r.Release
 	}
-	br.Hotfixes = nil
+	if h := br.HotfixIn(release); h.GetCommit() == commit {
+		return h
+	}
+	return nil
+}
+
+// bringsOtherCommits reports whether a ref would take commits of the branch along, past the canaries and any freeze or hold.
+// If it cannot tell, it says so too.
+func (br *Branch) bringsOtherCommits(h *api.Hotfix, report *api.HotfixReport) bool {
+	base, live := br.CommitByID(report.Base), br.CommitByID(h.Live)
+	if base == nil { // It is either older than any on record, or has yet to be reported.
+		return !report.BaseIsLive
+	}
+	return slices.ContainsFunc(br.Commits, func(c *api.Commit) bool {
+		putsBack := !report.OnTop && slices.Contains(h.Without, c.Id)
+		return c.Seq <= base.Seq && !c.Ignored && !c.Dropped && (c.Seq > live.GetSeq() && !report.BaseIsLive || putsBack)
+	})
+}
+
+// whatHotfixLacks names what hosts would lose by a ref, or is empty.
+func (br *Branch) whatHotfixLacks(h *api.Hotfix, report *api.HotfixReport) string {
+	earlier := br.HotfixIn(&api.Release{Build: h.OnBuild})
+	switch {
+	case report.OnTop:
+		return ""
+	case h.OnTopOf == "":
+		return "whatever was changed by hand in build " + fleet.Short(h.OnBuild)
+	case earlier != nil:
+		return fmt.Sprintf("commit %s, which hosts run as the hotfix %s", fleet.Short(h.OnTopOf), earlier.Ref)
+	}
+	return fmt.Sprintf("commit %s, which hosts run", fleet.Short(h.OnTopOf))
+}
+
+// EndHotfix calls off a pending hotfix. After an active one, any commit may ship again that is at least as new as the head is now, since the
+// fix may have been merged a moment ago. The record stays, to say what its build was made from.
+func (br Editor) EndHotfix(h *api.Hotfix, by, order string) {
+	if h == br.PendingHotfix() {
+		h.Failure = by + " has called it off"
+	} else if br.StartFloor(); br.FrozenBecause == "" {
+		br.settleFloor()
+	}
+	h.EndedBy = order
 }

@@ -81,7 +81,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 	}
 	status.Shortage = proto.CloneOf(s.shortage(svc))
 	status.LacksReplace, status.Pins = svc.LacksReplace(), s.pins(svc)
-	status.Hotfix, status.HotfixId = svc.DescribeHotfix(), cmp.Or(svc.PendingHotfix(), svc.ActiveHotfix()).GetId()
+	status.Hotfixes = svc.DescribeHotfixes()
 	s.addWhatWaitsDoNotShow(status, svc)
 	s.addTurns(status, svc)
 	if s.Now() > s.Began+buildqueue.LostAfter {

@@ -19,7 +19,7 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 		}
 		return tr.rotate(kind.Rotate)
 	case *api.Command_StartRollout:
-		return tr.startRollout(cmd, kind.StartRollout)
+		return tr.shipOnOrder(cmd, kind.StartRollout)
 	case *api.Command_OpenWave:
 		return nil, tr.openWave(kind.OpenWave)
 	case *api.Command_ReachWave:

@@ -146,9 +146,10 @@ func (tr *Track) unheldChanges() []*api.SettingsChange {
 	})
 }
 
-// changesFor returns the changes that go out with a build that an operator ships. Held ones wait for another build than the stable one.
+// changesFor returns the changes that go out with a build that an operator ships. Held ones wait for new code, which neither the stable
+// build nor a hotfix has.
 func (tr *Track) changesFor(build string, cmd *api.Command) []*api.SettingsChange {
-	if build != tr.Stable().GetBuild() || !cmd.GetStartRollout().LeaveHeld {
+	if cmd.GetStartHotfix() == "" && (build != tr.Stable().GetBuild() || !cmd.GetStartRollout().GetLeaveHeld()) {
 		return tr.waitingChanges()
 	}
 	return withoutSecrets(tr.unheldChanges())

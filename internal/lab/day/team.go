@@ -181,7 +181,7 @@ func (t *Team) request(step Step, sight Sight) told.Request {
 		ship.Build, ship.DespiteFreeze, ship.IfIdle = Choose(sight.Builds, 0), step.Choice == 1, step.Choice == 2
 		return ship
 	case ShipBuild:
-		ship.Build, ship.DespiteFreeze = build, true
+		ship.Build, ship.DespiteFreeze, ship.ReplaceHotfix = build, true, len(sight.Service.GetHotfixes()) > 0
 		return about(build, ship)
 	case ShipCommit:
 		ship.Commit = commit
@@ -225,9 +225,13 @@ func (t *Team) request(step Step, sight Sight) told.Request {
 		anyway := step.Act == ThawAnyway
 		return told.Thaw{ServiceOrder: &api.ServiceOrder{Service: service, All: anyway, ShipAgain: anyway, ReplaceHotfix: anyway}}
 	case Hotfix:
-		return &api.HotfixRequest{Service: service, Ref: t.unique("fix")}
+		return &api.HotfixRequest{Service: service, Ref: t.unique("fix"), ReplaceLive: step.Choice%2 == 1}
 	case EndHotfix:
-		return &api.HotfixRequest{Service: service, End: true}
+		end := &api.HotfixRequest{Service: service, End: true}
+		if known := sight.Service.GetHotfixes(); len(known) > 0 && step.Choice == 1 {
+			end.Ref = known[len(known)-1].Ref
+		}
+		return end
 	case Pin:
 		host := Choose(sight.Hosts, step.Choice)
 		return about(host, &api.PinRequest{Service: service, Hosts: hostCalled(host), Reason: reason})

@@ -84,7 +84,7 @@ func (d *dayRun) view() told.View {
 	view.Rollouts = svc.Rollouts
 	view.Service = &api.GetServiceResponse{
 		Service: svc.Spec, ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause, AwaitsKeep: svc.Loss != nil,
-		Head: svc.Head, AcceptedTip: svc.AcceptedTip,
+		Head: svc.Head, AcceptedTip: svc.AcceptedTip, Hotfixes: svc.Hotfixes,
 		FileVersion: svc.FileVersion, PendingSettings: svc.PendingSettings(), EarlierReleases: svc.EarlierReleases(), Freeze: svc.FreezeID(),
 	}
 	for _, bar := range svc.Bars {

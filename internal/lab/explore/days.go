@@ -272,7 +272,7 @@ func (d *dayRun) evening() {
 		d.play(day.Step{Act: day.UnpinAll})
 	}
 	if d.hotfixes != nil { // One may be pending, and another on the hosts.
-		d.play(day.Step{Act: day.EndHotfix}, day.Step{Pause: 5 * time.Second, Act: day.EndHotfix})
+		d.play(day.Step{Act: day.EndHotfix, Choice: 1}, day.Step{Pause: 5 * time.Second, Act: day.EndHotfix})
 	}
 	for _, id := range d.source.branch {
 		if held := d.heldCommits(); slices.Contains(held, id) {

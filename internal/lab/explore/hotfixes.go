@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -20,9 +21,9 @@ type hotfix struct {
 }
 
 func (p *people) orderHotfix() {
-	order := &api.HotfixRequest{Ref: fmt.Sprint("fix-", p.orders)}
-	if p.chance(0.2) {
-		order = &api.HotfixRequest{End: true}
+	order := &api.HotfixRequest{Ref: fmt.Sprint("fix-", p.orders), ReplaceLive: p.chance(0.5)}
+	if known := p.service().Hotfixes; len(known) > 0 && p.chance(0.4) { // A repeat, or its end.
+		order = &api.HotfixRequest{Ref: pick(p.run, known).Ref, End: p.chance(0.5)}
 	}
 	p.order(&api.Command{Kind: &api.Command_Hotfix{Hotfix: order}})
 }
@@ -45,7 +46,7 @@ func (w *run) tendHotfix(mergeChance float64) {
 		h = &hotfix{build: w.source.buildByHand(d)}
 		w.hotfixes[listed.Id] = h
 	}
-	report := &api.HotfixReport{Hotfix: listed.Id, Commit: listed.Ref, Base: listed.Live}
+	report := &api.HotfixReport{Hotfix: listed.Id, Commit: listed.Ref, Base: listed.Live, BaseIsLive: true, OnTop: listed.OnTopOf != ""}
 	stands := func(c *commit) bool { return slices.Contains(w.source.tree().changes, c) }
 	switch i := slices.IndexFunc(h.merges, stands); {
 	case listed.Commit == "":
@@ -81,8 +82,18 @@ func (c *checker) checkHotfixes(cmd *api.Command) {
 	if cmd.GetStartHotfix() != "" && svc.Running() != nil {
 		w.counts[HotfixesShipped]++
 	}
+	for _, record := range svc.Hotfixes {
+		if h := w.hotfixes[record.Id]; h != nil && cmd.GetHotfix().GetEnd() && cmp.Or(cmd.GetHotfix().Ref, record.Ref) == record.Ref {
+			h.ended = record.EndedBy != ""
+		}
+	}
+	for _, r := range svc.Rollouts[max(0, len(svc.Rollouts)-2):] {
+		overtaken := r.Ending.GetCause() == api.Cause_CAUSE_OVERTAKEN && r.Ending.Ended.FleetMs == w.Log.Truth.Now().FleetMs
+		if overtaken && r.ChosenBecause == "" && (cmd.GetHotfix() != nil || cmd.GetStartHotfix() != "") {
+			w.violate("P4", "a hotfix overtakes rollout %s, which an operator had ordered", r.Id)
+		}
+	}
 	for _, h := range w.hotfixes {
-		h.ended = h.ended || cmd.GetHotfix().GetEnd() && len(svc.Hotfixes) == 0
 		if cmd.GetDepart() == nil || h.ended || svc.Stable().GetBuild() != h.build.id {
 			continue
 		}

@@ -138,7 +138,8 @@ func (p *people) ship() {
 	}
 	p.publish(&api.RegisterBuildRequest{Build: b.id})
 	p.after(400*ms, func() {
-		p.order(&api.Command{Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Build: b.id, DespiteFreeze: true}}})
+		ship := &api.StartRolloutRequest{Build: b.id, DespiteFreeze: true, ReplaceHotfix: p.has[Hotfixes] && p.chance(0.3)}
+		p.order(&api.Command{Kind: &api.Command_StartRollout{StartRollout: ship}})
 	})
 }
 

@@ -19,7 +19,7 @@ func (m *Model) shipsHotfix(r *api.Rollout) bool {
 	return is && m.hotfixes.ordered[ref]
 }
 
-// followHotfixes requires that no train replaces a hotfix, until an order ends one.
+// followHotfixes requires that nothing replaces a hotfix unasked, until an order ends one.
 func (m *Model) followHotfixes(e event) {
 	if request, ok := e.Request.(*api.HotfixRequest); ok && request.End {
 		clear(m.hotfixes.protected)
@@ -29,7 +29,10 @@ func (m *Model) followHotfixes(e event) {
 	for _, r := range e.accepted {
 		if m.shipsHotfix(r) {
 			m.hotfixes.protected[r.Release.Build] = true
-		} else if _, byHand := e.Request.(*api.StartRolloutRequest); byHand { // Even a former hotfix's build is then like any other.
+		} else if ship, byHand := e.Request.(*api.StartRolloutRequest); byHand { // Even a former hotfix's build is then like any other.
+			if before := r.Previous.GetBuild(); m.hotfixes.protected[before] && r.Release.Build != before && !ship.ReplaceHotfix {
+				m.violate("hotfix-replaced", "rollout %s has set out to replace build %s, and its order did not say so", r.Id, short(before))
+			}
 			delete(m.hotfixes.protected, r.Release.Build)
 		} else if r.StageIndex == 0 && r.ChosenBecause != "" && m.hotfixes.protected[r.Previous.GetBuild()] {
 			m.violate("hotfix-replaced", "the train has set out in rollout %s to replace build %s", r.Id, short(r.Previous.Build))

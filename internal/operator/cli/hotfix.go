@@ -2,11 +2,11 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -21,15 +21,17 @@ func (a *app) hotfixCommand() *cobra.Command {
 	order := &api.HotfixRequest{}
 	c := a.order("hotfix SERVICE [REF]", "Build a branch or a tag, roll it out even in a freeze, and keep it until it is merged",
 		func(ctx context.Context, key string, args []string) error {
-			if order.Key, order.Service, order.Ref = key, args[0], optional(args[1:]); (order.Ref != "") == order.End {
-				return usageError("give either REF or --end")
+			if order.Key, order.Service, order.Ref = key, args[0], optional(args[1:]); order.Ref == "" && !order.End {
+				return usageError("REF is missing: give the branch or the tag that has the fix")
+			} else if order.End && order.ReplaceLive {
+				return usageError("--replace-live is for shipping a hotfix, and not for --end")
 			}
 			done, err := a.client.Hotfix(ctx, order)
 			switch {
 			case err != nil:
 				return orderError(err, key)
 			case order.End:
-				return a.showf(done, "Ended the hotfix of %s. Hosts keep what they run until the next commit ships.", order.Service)
+				return a.showf(done, "%s", describeEnd(a.fetchService(ctx, order.Service), order))
 			case detach:
 				return a.showf(done, "Ordered the hotfix. See `fleetwave status %s`.", order.Service)
 			}
@@ -40,9 +42,22 @@ func (a *app) hotfixCommand() *cobra.Command {
 			return a.watchRollout(ctx, rollout)
 		})
 	c.Flags().BoolVar(&order.End, "end", false, "call the hotfix off or, if it has shipped, let commits replace it although they may lack its change")
+	c.Flags().BoolVar(&order.ReplaceLive, "replace-live", false, "go ahead although the ref may lack a commit, a hotfix or a change by hand that hosts run")
 	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once it has been ordered, without waiting for its build and its rollout")
 	reasonFlag(c, &order.Reason)
 	return a.onService(c)
+}
+
+// describeEnd says which hotfix an order has ended. The service is nil if it could not be read.
+func describeEnd(service *api.GetServiceResponse, order *api.HotfixRequest) string {
+	for _, h := range service.GetHotfixes() {
+		if h.EndedBy == fleet.HotfixID(order.Key) && h.Rollout == "" {
+			return fmt.Sprintf("Called off the hotfix %s of %s, which had not shipped.", h.Ref, order.Service)
+		} else if h.EndedBy == fleet.HotfixID(order.Key) {
+			return fmt.Sprintf("Ended the hotfix %s of %s. Hosts keep it until the next commit ships, with or without its change.", h.Ref, order.Service)
+		}
+	}
+	return fmt.Sprintf("The order was carried out. `fleetwave status %s` shows any hotfix that there is now.", order.Service)
 }
 
 // awaitHotfix waits for a hotfix to be built, and returns its rollout. It outlasts a change of leader.
@@ -55,13 +70,23 @@ func (a *app) awaitHotfix(ctx context.Context, order *api.HotfixRequest) (*api.R
 		switch i := slices.IndexFunc(service.GetHotfixes(), func(h *api.Hotfix) bool { return h.Id == fleet.HotfixID(order.Key) }); {
 		case service == nil:
 		case i < 0:
-			return nil, errors.New("another order has replaced or ended this hotfix")
+			return nil, &exitError{ExitUnknown, fmt.Errorf("this hotfix is no longer on record: see `fleetwave history %s`", order.Service)}
 		case service.Hotfixes[i].Failure != "":
 			return nil, fmt.Errorf("the hotfix has not shipped: %s", printable(service.Hotfixes[i].Failure))
 		case service.Hotfixes[i].Rollout != "":
-			if rollout, err := a.findRollout(ctx, service.Hotfixes[i].Rollout); err == nil {
-				return rollout, nil
+			h := service.Hotfixes[i]
+			rollout, err := a.findRollout(ctx, h.Rollout)
+			if err != nil && connect.CodeOf(err) == connect.CodeNotFound {
+				return nil, afterOrder(err, "the hotfix has shipped, but its rollout cannot be shown")
+			} else if err != nil {
+				continue
 			}
+			if h.Build == "" {
+				view.line("Commit %s has been shipped as a hotfix already, so nothing is changed now.", short(h.Commit))
+			} else if h.Lacks != "" {
+				view.line("Warning: it lacks %s.", printable(h.Lacks))
+			}
+			return rollout, nil
 		}
 	}
 	return nil, &exitError{ExitUnknown, fmt.Errorf("interrupted, and the hotfix goes on: see `fleetwave status %s`", order.Service)}

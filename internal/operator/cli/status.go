@@ -167,8 +167,8 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 	} else if r != nil {
 		t.addf("Rollout", "%s. %s", r.Id, waveLine(r))
 	}
-	if s.Hotfix != "" {
-		t.add("Hotfix", s.Hotfix)
+	for _, h := range s.Hotfixes {
+		t.add("Hotfix", h.Description)
 	}
 	addPins(t, s.Pins)
 	addDrains(t, s)

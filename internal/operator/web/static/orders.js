@@ -91,7 +91,7 @@ const orders = {
   },
   endHotfix: {
     label: 'End the hotfix', method: 'Hotfix', role: 'ROLE_ADMIN', request: ({service, hotfix}) => ({service, hotfix, end: true}),
-    explain: () => ['If it has yet to ship, it is called off. Otherwise the next commit replaces it, even if that lacks its change.'],
+    explain: ({ref}) => [`If ${ref} has yet to ship, it is called off. Otherwise the next commit replaces it, even if that lacks its change.`],
   },
   unpin: {
     label: 'Unpin', method: 'Unpin', request: ({service, pin}) => ({service, pin}), outcome: ({hosts}) => hosts,

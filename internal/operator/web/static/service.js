@@ -188,8 +188,8 @@ const canariesCard = (canaries, now) => canaries && card('Canaries',
     duration(elapsed(run.started, now)),
     badge(run.opened ? canaryResults[run.result] : ['idle', 'Fetching'])])) : h('p.quiet', 'No build is being tried.'));
 
-const hotfixCard = ({service, hotfix, hotfixId}) => hotfix && h('div', {id: 'hotfix'}, card('Hotfix', null,
-  h('p', `${hotfix}.`), hotfixId && orderButton('endHotfix', {service, hotfix: hotfixId})));
+const hotfixCard = ({service, hotfixes}) => hotfixes.length > 0 && h('div', {id: 'hotfix'}, card('Hotfix', null,
+  hotfixes.map(({id, ref, description, holds}) => [h('p', `${description}.`), holds && orderButton('endHotfix', {service, hotfix: id, ref})])));
 
 const pinsCard = (service, pins) => pins.length > 0 && h('div', {id: 'pins'}, card('Pinned hosts', 'Rollouts neither reach nor count them',
   table(['Hosts', 'Kept on', 'Why', ''], pins.map(pin => [
