@@ -40,9 +40,10 @@ the next success.
 
 ## What a second model found
 
-It used `pin` on real processes, with stages, canaries, secrets, rollbacks and a leader's death, and no host ran the wrong release. These messages are wrong or unclear, and are not mended:
+It used `pin` on real processes, with stages, canaries, secrets, rollbacks and a leader's death, and no host ran the wrong release. These messages were wrong or unclear, and have been mended:
 
-- A repeat of a pin with its `--key`, after `unpin`, says "Pinned the hosts below", and none are pinned.
-- Pins and exclusions together can leave no host to count. `ship` then advises enrolling some, where `include` or `unpin` would do.
-- `history` calls pinned hosts excluded. A pin by label leaves a canary out without saying so.
-- `hosts include` with a label counts hosts that were never excluded.
+- A repeat of a pin with its `--key`, after `unpin`, said "Pinned the hosts below", and none were pinned. It now says that it is a repeat.
+- Pins and exclusions together can leave no host to count. `ship` then advised enrolling some, and now names `include` and `unpin`.
+- `history` called pinned hosts excluded. An ending has one list for both, so it now says "excluded or pinned".
+- A pin by label left a canary out without saying so. The command now warns of that, and the audit record names the canaries.
+- `hosts include` with a label counted hosts that were never excluded. The audit record now has both numbers.

@@ -36,6 +36,9 @@ func (reg Editor) changeCount(by string, change *api.ChangeNodeRequest) error {
 		return err
 	}
 	if change.Action == api.ChangeNodeRequest_ACTION_INCLUDE {
+		if excluded := hosts.AndCardinality(reg.excluded); change.Hosts != nil && excluded < hosts.GetCardinality() {
+			subject += fmt.Sprintf(", of which %d had been excluded", excluded)
+		}
 		reg.setExclusion(hosts, "", api.Node_EXCLUSION_ENDS_UNSPECIFIED)
 		reg.services.Recount(hosts)
 		reg.Record(by, "included %s%s", subject, fleet.Suffix(": ", change.Reason))

@@ -2,6 +2,7 @@ package track
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -41,4 +42,16 @@ func (tr *Track) nameUncounted(r *api.Rollout, ending *api.Ending) {
 	ending.Slow = name(fleet.Hosts(r.HostNotes.GetSlow()), "the slow hosts that are out of the count")
 	ending.Left = name(fleet.Hosts(r.HostNotes.GetLeft()), "the hosts that have left the fleet")
 	ending.Excluded = name(excluded, "the hosts that an operator took out of the count")
+}
+
+// HowToCountAgain names the orders that would give a stage a host to count. It is empty if no order keeps any of its hosts out.
+func (tr *Track) HowToCountAgain(stage int) string {
+	var orders []string
+	if tr.HostsPlacedIn(stage).Intersects(tr.registry.Excluded()) {
+		orders = append(orders, "`fleetwave hosts include HOST`")
+	}
+	if tr.HostsPlacedIn(stage).Intersects(tr.Pinned()) {
+		orders = append(orders, "`fleetwave unpin "+tr.Name()+"`")
+	}
+	return fleet.Suffix("run ", strings.Join(orders, " or "))
 }

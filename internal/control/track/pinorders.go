@@ -26,6 +26,7 @@ func (tr Editor) pin(by string, req *api.PinRequest) error {
 	if err != nil {
 		return err
 	}
+	canaries := fleet.FirstNames(tr.registry.HostNames(roaring.And(hosts, tr.outOfCountAsCanaries())))
 	hosts = roaring.AndNot(roaring.And(hosts, tr.Members()), tr.outOfCountAsCanaries())
 	if err := tr.checkMayPin(hosts, subject); err != nil {
 		return err
@@ -57,7 +58,7 @@ func (tr Editor) pin(by string, req *api.PinRequest) error {
 	for _, pin := range added {
 		tr.announcePin("hosts.pinned", tr.DescribePin(pin, fleet.Hosts(pin.Hosts)))
 	}
-	tr.registry.Record(by, "pinned %s in %s%s", subject, tr.Name(), fleet.Suffix(": ", req.Reason))
+	tr.registry.Record(by, "pinned %s in %s%s%s", subject, tr.Name(), fleet.Suffix(", but not the canaries ", canaries), fleet.Suffix(": ", req.Reason))
 	return nil
 }
 

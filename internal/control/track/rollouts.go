@@ -153,7 +153,9 @@ func (tr *Track) newRollout(stage int, by string, release *api.Release) (*api.Ro
 		return nil, err
 	}
 	counted, stageName := tr.CountedIn(stage), lists.At(tr.Spec.Stages, stage).GetName()
-	if counted.IsEmpty() {
+	if counted.IsEmpty() && tr.HowToCountAgain(stage) != "" {
+		return nil, rejection.Conflictf("%s has no host to count%s: %s", tr.Name(), fleet.Suffix(" in stage ", stageName), tr.HowToCountAgain(stage))
+	} else if counted.IsEmpty() {
 		return nil, rejection.Conflictf("no host matches %s%s: enrol some, or change `hosts` in its service file",
 			tr.Name(), fleet.Suffix(" in stage ", stageName))
 	}

@@ -146,10 +146,12 @@ func (tr *Track) unheldChanges() []*api.SettingsChange {
 	})
 }
 
-// changesFor returns the changes that go out with a build that an operator ships. Held ones wait for new code, which neither the stable
-// build nor a hotfix has.
+// changesFor returns the changes that go out with a build that an operator ships. Held ones wait for another build than the stable one.
+// A hotfix brings none.
 func (tr *Track) changesFor(build string, cmd *api.Command) []*api.SettingsChange {
-	if cmd.GetStartHotfix() == "" && (build != tr.Stable().GetBuild() || !cmd.GetStartRollout().GetLeaveHeld()) {
+	if cmd.GetStartHotfix() != "" {
+		return nil
+	} else if build != tr.Stable().GetBuild() || !cmd.GetStartRollout().LeaveHeld {
 		return tr.waitingChanges()
 	}
 	return withoutSecrets(tr.unheldChanges())

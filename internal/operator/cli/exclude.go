@@ -32,8 +32,13 @@ func (a *app) excludeCommand() *cobra.Command {
 }
 
 func (a *app) includeCommand() *cobra.Command {
-	return a.countOrder("include [HOST]...", "Count excluded hosts again", &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_INCLUDE},
-		func(hosts string, _ *api.Node) string { return "Included " + hosts + "." })
+	request := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_INCLUDE}
+	return a.countOrder("include [HOST]...", "Count excluded hosts again", request, func(hosts string, _ *api.Node) string {
+		if request.Hosts != nil {
+			return "Included the hosts with " + fleet.DescribeSelector(request.Hosts) + " that were excluded."
+		}
+		return "Included " + hosts + "."
+	})
 }
 
 // countOrder is one order for all the hosts that its arguments name and its labels select.

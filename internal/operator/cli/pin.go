@@ -12,6 +12,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/operator/diagnosis"
 )
 
+const repeatedPinOrder = "This order was carried out before, so nothing is changed now. Any pins that %s has at present are below."
+
 func (a *app) pinCommand() *cobra.Command {
 	var labels []string
 	order := &api.PinRequest{}
@@ -21,11 +23,21 @@ func (a *app) pinCommand() *cobra.Command {
 			if order.Hosts, err = selectHosts(args[1:], labels); err != nil {
 				return err
 			}
+			repeated, err := a.keyIsUsed(ctx, key, "")
+			if err != nil {
+				return err
+			}
 			done, err := a.client.Pin(ctx, order)
 			if err != nil {
 				return orderError(err, key)
 			}
-			return a.showPins(ctx, done, order.Service, "Pinned the hosts below until `fleetwave unpin %s`. A rollback of their release would still move them.")
+			outcome := "Pinned the hosts below until `fleetwave unpin %s`. A rollback of their release would still move them."
+			if repeated {
+				outcome = repeatedPinOrder
+			} else if a.fetchService(ctx, order.Service).GetService().GetPolicy().GetCanary() != nil {
+				outcome += " Any canary that you have selected is not pinned, since it must try every commit."
+			}
+			return a.showPins(ctx, done, order.Service, outcome)
 		})
 	hostLabelsFlag(c, &labels)
 	reasonFlag(c, &order.Reason)
@@ -42,9 +54,15 @@ func (a *app) unpinCommand() *cobra.Command {
 					return err
 				}
 			}
+			repeated, err := a.keyIsUsed(ctx, key, "")
+			if err != nil {
+				return err
+			}
 			done, err := a.client.Unpin(ctx, order)
 			if err != nil {
 				return orderError(err, key)
+			} else if repeated {
+				return a.showPins(ctx, done, order.Service, repeatedPinOrder)
 			}
 			return a.showPins(ctx, done, order.Service, "Unpinned. These hosts go to the stable release of %s as soon as no rollout is running.")
 		})

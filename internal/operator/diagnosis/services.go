@@ -94,7 +94,7 @@ func programsFailing(s *api.ServiceStatus) (problems []Problem) {
 	case health != nil && health.Hosts == 0 && s.StableBuild != "":
 		problems = append(problems, Problem{
 			Kind: Outage, Grave: true, Title: s.Service + " has no hosts",
-			Detail: "It has a stable build, but no host counts for it: its hosts section matches none, or all are excluded or canaries.",
+			Detail: "It has a stable build, but no host counts for it: its hosts section matches none, or all are excluded, pinned or canaries.",
 			Next:   "compare its hosts section with `fleetwave hosts`, or `fleetwave delete " + s.Service + " --reason TEXT`",
 		})
 	case isDown:
