@@ -208,7 +208,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58, 0}
+	return file_control_proto_rawDescGZIP(), []int{59, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -264,7 +264,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70, 0}
+	return file_control_proto_rawDescGZIP(), []int{71, 0}
 }
 
 type Done struct {
@@ -2397,7 +2397,9 @@ type StartRolloutRequest struct {
 	// When the caller set out to give this order, if it has had to upload first. The order is refused if it would undo a later one.
 	BegunFleetMs int64 `protobuf:"varint,5800,opt,name=begun_fleet_ms,json=begunFleetMs,proto3" json:"begun_fleet_ms,omitempty"`
 	// If this is the stable build, leave out the settings that were made without roll_out.
-	LeaveHeld     bool `protobuf:"varint,5801,opt,name=leave_held,json=leaveHeld,proto3" json:"leave_held,omitempty"`
+	LeaveHeld bool `protobuf:"varint,5801,opt,name=leave_held,json=leaveHeld,proto3" json:"leave_held,omitempty"`
+	// Ship even though that may take a hotfix off the hosts, or calls off one that is being built.
+	ReplaceHotfix bool `protobuf:"varint,10400,opt,name=replace_hotfix,json=replaceHotfix,proto3" json:"replace_hotfix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2498,6 +2500,13 @@ func (x *StartRolloutRequest) GetBegunFleetMs() int64 {
 func (x *StartRolloutRequest) GetLeaveHeld() bool {
 	if x != nil {
 		return x.LeaveHeld
+	}
+	return false
+}
+
+func (x *StartRolloutRequest) GetReplaceHotfix() bool {
+	if x != nil {
+		return x.ReplaceHotfix
 	}
 	return false
 }
@@ -4045,10 +4054,12 @@ type HotfixRequest struct {
 	// A branch or a tag of the service's repository, which is on top of the commit that hosts run.
 	Ref    string `protobuf:"bytes,3,opt,name=ref,proto3" json:"ref,omitempty"`
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	// Instead of a ref: call off the hotfix that has yet to ship, or else let commits replace the one that has.
+	// Call off a hotfix that has yet to ship, or let commits replace one that has. If there is one of each, give its ref or its id.
 	End bool `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
 	// If set, the order to end one is refused unless it has this id.
-	Hotfix        string `protobuf:"bytes,6,opt,name=hotfix,proto3" json:"hotfix,omitempty"`
+	Hotfix string `protobuf:"bytes,6,opt,name=hotfix,proto3" json:"hotfix,omitempty"`
+	// Ship the ref although it may lack something that hosts run.
+	ReplaceLive   bool `protobuf:"varint,10400,opt,name=replace_live,json=replaceLive,proto3" json:"replace_live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4125,6 +4136,83 @@ func (x *HotfixRequest) GetHotfix() string {
 	return ""
 }
 
+func (x *HotfixRequest) GetReplaceLive() bool {
+	if x != nil {
+		return x.ReplaceLive
+	}
+	return false
+}
+
+// How a hotfix stands that hosts have, that is being built, or that has just failed.
+type HotfixStatus struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Ref         string                 `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	Description string                 `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	// It holds commits back, until it is merged or ended.
+	Holds         bool `protobuf:"varint,4,opt,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotfixStatus) Reset() {
+	*x = HotfixStatus{}
+	mi := &file_control_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotfixStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotfixStatus) ProtoMessage() {}
+
+func (x *HotfixStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotfixStatus.ProtoReflect.Descriptor instead.
+func (*HotfixStatus) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *HotfixStatus) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *HotfixStatus) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+func (x *HotfixStatus) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *HotfixStatus) GetHolds() bool {
+	if x != nil {
+		return x.Holds
+	}
+	return false
+}
+
 // A ref that is shipped ahead of the branch.
 type Hotfix struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4134,16 +4222,24 @@ type Hotfix struct {
 	By      string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
 	Reason  string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	Ordered *Stamp `protobuf:"bytes,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
-	// The stable build at that time, the commit that this was built from, and the newest of the branch's that it has.
-	// The commits are empty for a build that was made by hand.
-	OnBuild string `protobuf:"bytes,6,opt,name=on_build,json=onBuild,proto3" json:"on_build,omitempty"`
+	// The build that it is to fix: the stable one, or one that an operator was then rolling out, in which case stable_build is the stable one.
+	OnBuild     string `protobuf:"bytes,6,opt,name=on_build,json=onBuild,proto3" json:"on_build,omitempty"`
+	StableBuild string `protobuf:"bytes,10400,opt,name=stable_build,json=stableBuild,proto3" json:"stable_build,omitempty"`
+	// The commit that on_build was built from. It is empty for a build that was made by hand.
 	OnTopOf string `protobuf:"bytes,7,opt,name=on_top_of,json=onTopOf,proto3" json:"on_top_of,omitempty"`
-	Live    string `protobuf:"bytes,8,opt,name=live,proto3" json:"live,omitempty"`
+	// The newest commit of the branch that it has or may have, and the earlier ones that it lacks.
+	Live        string   `protobuf:"bytes,8,opt,name=live,proto3" json:"live,omitempty"`
+	Without     []string `protobuf:"bytes,10401,rep,name=without,proto3" json:"without,omitempty"`
+	ReplaceLive bool     `protobuf:"varint,10402,opt,name=replace_live,json=replaceLive,proto3" json:"replace_live,omitempty"`
+	// What it lacks of on_build, if replace_live has allowed that.
+	Lacks string `protobuf:"bytes,10403,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	// The id of the order that has ended it, made from that order's key.
+	EndedBy string `protobuf:"bytes,10404,opt,name=ended_by,json=endedBy,proto3" json:"ended_by,omitempty"`
 	// What the ref pointed to, once a builder has looked. The fix is the change that leads there from another commit.
 	Commit string `protobuf:"bytes,9,opt,name=commit,proto3" json:"commit,omitempty"`
 	From   string `protobuf:"bytes,10,opt,name=from,proto3" json:"from,omitempty"`
 	Build  string `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
-	// One of these two is set once it has started, or cannot.
+	// One of these two is set once it has started, or cannot. If it repeats an earlier hotfix, it has that one's rollout, and no build.
 	Rollout string `protobuf:"bytes,12,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Failure string `protobuf:"bytes,13,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The commits that have brought its change to the branch, oldest first.
@@ -4156,7 +4252,7 @@ type Hotfix struct {
 
 func (x *Hotfix) Reset() {
 	*x = Hotfix{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4168,7 +4264,7 @@ func (x *Hotfix) String() string {
 func (*Hotfix) ProtoMessage() {}
 
 func (x *Hotfix) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4181,7 +4277,7 @@ func (x *Hotfix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hotfix.ProtoReflect.Descriptor instead.
 func (*Hotfix) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Hotfix) GetId() string {
@@ -4226,6 +4322,13 @@ func (x *Hotfix) GetOnBuild() string {
 	return ""
 }
 
+func (x *Hotfix) GetStableBuild() string {
+	if x != nil {
+		return x.StableBuild
+	}
+	return ""
+}
+
 func (x *Hotfix) GetOnTopOf() string {
 	if x != nil {
 		return x.OnTopOf
@@ -4236,6 +4339,34 @@ func (x *Hotfix) GetOnTopOf() string {
 func (x *Hotfix) GetLive() string {
 	if x != nil {
 		return x.Live
+	}
+	return ""
+}
+
+func (x *Hotfix) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+func (x *Hotfix) GetReplaceLive() bool {
+	if x != nil {
+		return x.ReplaceLive
+	}
+	return false
+}
+
+func (x *Hotfix) GetLacks() string {
+	if x != nil {
+		return x.Lacks
+	}
+	return ""
+}
+
+func (x *Hotfix) GetEndedBy() string {
+	if x != nil {
+		return x.EndedBy
 	}
 	return ""
 }
@@ -4297,6 +4428,9 @@ type HotfixReport struct {
 	Commit string `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	From   string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
 	Base   string `protobuf:"bytes,5,opt,name=base,proto3" json:"base,omitempty"`
+	// With those: whether the ref has the commit on_top_of, and whether the commit live has base.
+	OnTop      bool `protobuf:"varint,10400,opt,name=on_top,json=onTop,proto3" json:"on_top,omitempty"`
+	BaseIsLive bool `protobuf:"varint,10401,opt,name=base_is_live,json=baseIsLive,proto3" json:"base_is_live,omitempty"`
 	// Then that commit again, with its build. Or at any time why it has none.
 	Build   string `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
 	Failure string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -4308,7 +4442,7 @@ type HotfixReport struct {
 
 func (x *HotfixReport) Reset() {
 	*x = HotfixReport{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4320,7 +4454,7 @@ func (x *HotfixReport) String() string {
 func (*HotfixReport) ProtoMessage() {}
 
 func (x *HotfixReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4333,7 +4467,7 @@ func (x *HotfixReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotfixReport.ProtoReflect.Descriptor instead.
 func (*HotfixReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HotfixReport) GetService() string {
@@ -4371,6 +4505,20 @@ func (x *HotfixReport) GetBase() string {
 	return ""
 }
 
+func (x *HotfixReport) GetOnTop() bool {
+	if x != nil {
+		return x.OnTop
+	}
+	return false
+}
+
+func (x *HotfixReport) GetBaseIsLive() bool {
+	if x != nil {
+		return x.BaseIsLive
+	}
+	return false
+}
+
 func (x *HotfixReport) GetBuild() string {
 	if x != nil {
 		return x.Build
@@ -4403,7 +4551,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4415,7 +4563,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4428,7 +4576,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RebuildRequest) GetKey() string {
@@ -4468,7 +4616,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4480,7 +4628,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4641,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -4552,7 +4700,7 @@ type CommitTimes struct {
 
 func (x *CommitTimes) Reset() {
 	*x = CommitTimes{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4564,7 +4712,7 @@ func (x *CommitTimes) String() string {
 func (*CommitTimes) ProtoMessage() {}
 
 func (x *CommitTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4577,7 +4725,7 @@ func (x *CommitTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTimes.ProtoReflect.Descriptor instead.
 func (*CommitTimes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CommitTimes) GetQueueMs() int64 {
@@ -4627,7 +4775,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4639,7 +4787,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,7 +4800,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -4680,7 +4828,7 @@ type ListCanaryRunsRequest struct {
 
 func (x *ListCanaryRunsRequest) Reset() {
 	*x = ListCanaryRunsRequest{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4692,7 +4840,7 @@ func (x *ListCanaryRunsRequest) String() string {
 func (*ListCanaryRunsRequest) ProtoMessage() {}
 
 func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4705,7 +4853,7 @@ func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListCanaryRunsRequest) GetService() string {
@@ -4732,7 +4880,7 @@ type ListCanaryRunsResponse struct {
 
 func (x *ListCanaryRunsResponse) Reset() {
 	*x = ListCanaryRunsResponse{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4744,7 +4892,7 @@ func (x *ListCanaryRunsResponse) String() string {
 func (*ListCanaryRunsResponse) ProtoMessage() {}
 
 func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4757,7 +4905,7 @@ func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListCanaryRunsResponse) GetRuns() []*CanaryRun {
@@ -4787,7 +4935,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4799,7 +4947,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4812,7 +4960,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -4882,7 +5030,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4894,7 +5042,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4907,7 +5055,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -4939,7 +5087,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4951,7 +5099,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4964,7 +5112,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -5037,7 +5185,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5049,7 +5197,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5062,7 +5210,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *HostService) GetService() string {
@@ -5181,7 +5329,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5193,7 +5341,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5206,7 +5354,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -5295,7 +5443,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5307,7 +5455,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5320,7 +5468,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -5354,7 +5502,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5366,7 +5514,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5379,7 +5527,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -5455,7 +5603,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5467,7 +5615,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5480,7 +5628,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -5506,7 +5654,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5518,7 +5666,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5531,7 +5679,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *FinishUpgradeRequest) GetKey() string {
@@ -5551,7 +5699,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5563,7 +5711,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5576,7 +5724,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -5604,7 +5752,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5616,7 +5764,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5629,7 +5777,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -5659,7 +5807,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5671,7 +5819,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5684,7 +5832,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -5721,7 +5869,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5733,7 +5881,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5746,7 +5894,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -5785,7 +5933,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5797,7 +5945,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5810,7 +5958,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 type DescribeResponse struct {
@@ -5865,7 +6013,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5877,7 +6025,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5890,7 +6038,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -6091,7 +6239,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6103,7 +6251,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6116,7 +6264,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -6138,7 +6286,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6150,7 +6298,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6163,7 +6311,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -6196,7 +6344,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6208,7 +6356,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6221,7 +6369,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -6243,7 +6391,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6255,7 +6403,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6268,7 +6416,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *HandOverRequest) GetKey() string {
@@ -6300,7 +6448,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6312,7 +6460,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6325,7 +6473,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 type BackupPart struct {
@@ -6343,7 +6491,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6355,7 +6503,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6368,7 +6516,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -6410,7 +6558,7 @@ type SetRecoveryKeyRequest struct {
 
 func (x *SetRecoveryKeyRequest) Reset() {
 	*x = SetRecoveryKeyRequest{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6422,7 +6570,7 @@ func (x *SetRecoveryKeyRequest) String() string {
 func (*SetRecoveryKeyRequest) ProtoMessage() {}
 
 func (x *SetRecoveryKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6435,7 +6583,7 @@ func (x *SetRecoveryKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecoveryKeyRequest.ProtoReflect.Descriptor instead.
 func (*SetRecoveryKeyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *SetRecoveryKeyRequest) GetKey() string {
@@ -6472,7 +6620,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6484,7 +6632,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6497,7 +6645,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *KeepRequest) GetKey() string {
@@ -6559,7 +6707,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6571,7 +6719,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6584,7 +6732,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -6605,7 +6753,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6617,7 +6765,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6630,7 +6778,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -6665,7 +6813,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6677,7 +6825,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6690,7 +6838,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -6720,7 +6868,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6732,7 +6880,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6745,7 +6893,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -6860,17 +7008,15 @@ type ServiceStatus struct {
 	// The hosts that are due to switch or to drain, and get no turn because their shard would keep too few healthy replicas.
 	NeededReplicas *SomeHosts `protobuf:"bytes,10502,opt,name=needed_replicas,json=neededReplicas,proto3" json:"needed_replicas,omitempty"`
 	// The hosts that are down, if they use up rollout.max_unavailable and so keep a drain waiting.
-	DrainWaitsFor *SomeHosts `protobuf:"bytes,10503,opt,name=drain_waits_for,json=drainWaitsFor,proto3" json:"drain_waits_for,omitempty"`
-	// Says how a hotfix stands that is being built, has just failed, or is on hosts. Unless it has failed, hotfix_id names it.
-	Hotfix        string `protobuf:"bytes,9801,opt,name=hotfix,proto3" json:"hotfix,omitempty"`
-	HotfixId      string `protobuf:"bytes,9802,opt,name=hotfix_id,json=hotfixId,proto3" json:"hotfix_id,omitempty"`
+	DrainWaitsFor *SomeHosts      `protobuf:"bytes,10503,opt,name=drain_waits_for,json=drainWaitsFor,proto3" json:"drain_waits_for,omitempty"`
+	Hotfixes      []*HotfixStatus `protobuf:"bytes,10400,rep,name=hotfixes,proto3" json:"hotfixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6882,7 +7028,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6895,7 +7041,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -7276,18 +7422,11 @@ func (x *ServiceStatus) GetDrainWaitsFor() *SomeHosts {
 	return nil
 }
 
-func (x *ServiceStatus) GetHotfix() string {
+func (x *ServiceStatus) GetHotfixes() []*HotfixStatus {
 	if x != nil {
-		return x.Hotfix
+		return x.Hotfixes
 	}
-	return ""
-}
-
-func (x *ServiceStatus) GetHotfixId() string {
-	if x != nil {
-		return x.HotfixId
-	}
-	return ""
+	return nil
 }
 
 // Whether a service is up, whichever releases its hosts run. It is about the hosts that count, in every stage.
@@ -7316,7 +7455,7 @@ type ServiceHealth struct {
 
 func (x *ServiceHealth) Reset() {
 	*x = ServiceHealth{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7328,7 +7467,7 @@ func (x *ServiceHealth) String() string {
 func (*ServiceHealth) ProtoMessage() {}
 
 func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7341,7 +7480,7 @@ func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHealth.ProtoReflect.Descriptor instead.
 func (*ServiceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ServiceHealth) GetHosts() uint32 {
@@ -7428,7 +7567,7 @@ type KeptPrograms struct {
 
 func (x *KeptPrograms) Reset() {
 	*x = KeptPrograms{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7440,7 +7579,7 @@ func (x *KeptPrograms) String() string {
 func (*KeptPrograms) ProtoMessage() {}
 
 func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7453,7 +7592,7 @@ func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPrograms.ProtoReflect.Descriptor instead.
 func (*KeptPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *KeptPrograms) GetHosts() *SomeHosts {
@@ -7497,7 +7636,7 @@ type OldPrograms struct {
 
 func (x *OldPrograms) Reset() {
 	*x = OldPrograms{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7509,7 +7648,7 @@ func (x *OldPrograms) String() string {
 func (*OldPrograms) ProtoMessage() {}
 
 func (x *OldPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7522,7 +7661,7 @@ func (x *OldPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldPrograms.ProtoReflect.Descriptor instead.
 func (*OldPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *OldPrograms) GetKilled() *SomeHosts {
@@ -7578,7 +7717,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7590,7 +7729,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7603,7 +7742,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -7635,7 +7774,7 @@ type Absentees struct {
 
 func (x *Absentees) Reset() {
 	*x = Absentees{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7647,7 +7786,7 @@ func (x *Absentees) String() string {
 func (*Absentees) ProtoMessage() {}
 
 func (x *Absentees) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7660,7 +7799,7 @@ func (x *Absentees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absentees.ProtoReflect.Descriptor instead.
 func (*Absentees) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Absentees) GetSelector() *Selector {
@@ -7700,7 +7839,7 @@ type Stragglers struct {
 
 func (x *Stragglers) Reset() {
 	*x = Stragglers{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7712,7 +7851,7 @@ func (x *Stragglers) String() string {
 func (*Stragglers) ProtoMessage() {}
 
 func (x *Stragglers) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7725,7 +7864,7 @@ func (x *Stragglers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stragglers.ProtoReflect.Descriptor instead.
 func (*Stragglers) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Stragglers) GetHosts() *SomeHosts {
@@ -7780,7 +7919,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7792,7 +7931,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7805,7 +7944,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *StageStatus) GetName() string {
@@ -7901,7 +8040,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7913,7 +8052,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7926,7 +8065,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -8019,7 +8158,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8031,7 +8170,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8044,7 +8183,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -8094,7 +8233,7 @@ type Shortage struct {
 
 func (x *Shortage) Reset() {
 	*x = Shortage{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8106,7 +8245,7 @@ func (x *Shortage) String() string {
 func (*Shortage) ProtoMessage() {}
 
 func (x *Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8119,7 +8258,7 @@ func (x *Shortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
 func (*Shortage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Shortage) GetCommitsPerHour() uint32 {
@@ -8193,7 +8332,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8205,7 +8344,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8218,7 +8357,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{92}
+	return file_control_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -8265,7 +8404,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8277,7 +8416,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8290,7 +8429,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{93}
+	return file_control_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -8354,7 +8493,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8366,7 +8505,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8379,7 +8518,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{94}
+	return file_control_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -8420,7 +8559,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8432,7 +8571,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8445,7 +8584,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{95}
+	return file_control_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -8482,7 +8621,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8494,7 +8633,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8507,7 +8646,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{96}
+	return file_control_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Flow) GetBuild() string {
@@ -8579,7 +8718,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8591,7 +8730,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8604,7 +8743,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{97}
+	return file_control_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -8638,7 +8777,7 @@ type IntroduceRequest struct {
 
 func (x *IntroduceRequest) Reset() {
 	*x = IntroduceRequest{}
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8650,7 +8789,7 @@ func (x *IntroduceRequest) String() string {
 func (*IntroduceRequest) ProtoMessage() {}
 
 func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8663,7 +8802,7 @@ func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceRequest.ProtoReflect.Descriptor instead.
 func (*IntroduceRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{98}
+	return file_control_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *IntroduceRequest) GetCertificate() []byte {
@@ -8683,7 +8822,7 @@ type IntroduceResponse struct {
 
 func (x *IntroduceResponse) Reset() {
 	*x = IntroduceResponse{}
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8695,7 +8834,7 @@ func (x *IntroduceResponse) String() string {
 func (*IntroduceResponse) ProtoMessage() {}
 
 func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8708,7 +8847,7 @@ func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceResponse.ProtoReflect.Descriptor instead.
 func (*IntroduceResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{99}
+	return file_control_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *IntroduceResponse) GetOffRecord() []byte {
@@ -8728,7 +8867,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8740,7 +8879,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8753,7 +8892,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{100}
+	return file_control_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -8780,7 +8919,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8792,7 +8931,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8805,7 +8944,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{101}
+	return file_control_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -8851,7 +8990,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8863,7 +9002,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8876,7 +9015,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{102}
+	return file_control_proto_rawDescGZIP(), []int{103}
 }
 
 type GetRosterRequest struct {
@@ -8887,7 +9026,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[103]
+	mi := &file_control_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8899,7 +9038,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[103]
+	mi := &file_control_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8912,7 +9051,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{103}
+	return file_control_proto_rawDescGZIP(), []int{104}
 }
 
 type ObserveCommitsRequest struct {
@@ -8938,7 +9077,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[104]
+	mi := &file_control_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8950,7 +9089,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[104]
+	mi := &file_control_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8963,7 +9102,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{104}
+	return file_control_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -9054,7 +9193,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[105]
+	mi := &file_control_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9066,7 +9205,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[105]
+	mi := &file_control_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9079,7 +9218,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{105}
+	return file_control_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -9153,7 +9292,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[106]
+	mi := &file_control_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9165,7 +9304,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[106]
+	mi := &file_control_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9178,7 +9317,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{106}
+	return file_control_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *Setback) GetCommit() string {
@@ -9237,7 +9376,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[107]
+	mi := &file_control_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9249,7 +9388,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[107]
+	mi := &file_control_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9262,7 +9401,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{107}
+	return file_control_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -9355,7 +9494,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[108]
+	mi := &file_control_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9367,7 +9506,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[108]
+	mi := &file_control_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9380,7 +9519,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{108}
+	return file_control_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *Change) GetCommit() string {
@@ -9407,7 +9546,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[109]
+	mi := &file_control_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9419,7 +9558,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[109]
+	mi := &file_control_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9432,7 +9571,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{109}
+	return file_control_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -9476,7 +9615,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[110]
+	mi := &file_control_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9488,7 +9627,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[110]
+	mi := &file_control_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9501,7 +9640,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{110}
+	return file_control_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -9626,7 +9765,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[111]
+	mi := &file_control_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9638,7 +9777,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[111]
+	mi := &file_control_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9651,7 +9790,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{111}
+	return file_control_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -9730,7 +9869,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[112]
+	mi := &file_control_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9742,7 +9881,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[112]
+	mi := &file_control_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9755,7 +9894,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{112}
+	return file_control_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -9814,7 +9953,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[113]
+	mi := &file_control_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9826,7 +9965,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[113]
+	mi := &file_control_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9839,7 +9978,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{113}
+	return file_control_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -9893,7 +10032,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[114]
+	mi := &file_control_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9905,7 +10044,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[114]
+	mi := &file_control_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9918,7 +10057,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{114}
+	return file_control_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -10217,7 +10356,7 @@ const file_control_proto_rawDesc = "" +
 	"\x18GetStoresToAvoidResponse\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\tR\x06stores\"'\n" +
 	"\x0fGetBuildRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\"\xbe\x02\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\"\xe6\x02\n" +
 	"\x13StartRolloutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -10229,7 +10368,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06policy\x18\x8cG \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\x12%\n" +
 	"\x0ebegun_fleet_ms\x18\xa8- \x01(\x03R\fbegunFleetMs\x12\x1e\n" +
 	"\n" +
-	"leave_held\x18\xa9- \x01(\bR\tleaveHeld\"F\n" +
+	"leave_held\x18\xa9- \x01(\bR\tleaveHeld\x12&\n" +
+	"\x0ereplace_hotfix\x18\xa0Q \x01(\bR\rreplaceHotfix\"F\n" +
 	"\x11GetRolloutRequest\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\"E\n" +
@@ -10367,23 +10507,34 @@ const file_control_proto_rawDesc = "" +
 	"\x05hosts\x18\x03 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x10\n" +
 	"\x03all\x18\x05 \x01(\bR\x03all\x12\x10\n" +
-	"\x03pin\x18\x06 \x01(\tR\x03pin\"\x8f\x01\n" +
+	"\x03pin\x18\x06 \x01(\tR\x03pin\"\xb3\x01\n" +
 	"\rHotfixRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x10\n" +
 	"\x03ref\x18\x03 \x01(\tR\x03ref\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\bR\x03end\x12\x16\n" +
-	"\x06hotfix\x18\x06 \x01(\tR\x06hotfix\"\x81\x03\n" +
+	"\x06hotfix\x18\x06 \x01(\tR\x06hotfix\x12\"\n" +
+	"\freplace_live\x18\xa0Q \x01(\bR\vreplaceLive\"h\n" +
+	"\fHotfixStatus\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03ref\x18\x02 \x01(\tR\x03ref\x12 \n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x14\n" +
+	"\x05holds\x18\x04 \x01(\bR\x05holds\"\x97\x04\n" +
 	"\x06Hotfix\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12-\n" +
 	"\aordered\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\aordered\x12\x19\n" +
-	"\bon_build\x18\x06 \x01(\tR\aonBuild\x12\x1a\n" +
+	"\bon_build\x18\x06 \x01(\tR\aonBuild\x12\"\n" +
+	"\fstable_build\x18\xa0Q \x01(\tR\vstableBuild\x12\x1a\n" +
 	"\ton_top_of\x18\a \x01(\tR\aonTopOf\x12\x12\n" +
-	"\x04live\x18\b \x01(\tR\x04live\x12\x16\n" +
+	"\x04live\x18\b \x01(\tR\x04live\x12\x19\n" +
+	"\awithout\x18\xa1Q \x03(\tR\awithout\x12\"\n" +
+	"\freplace_live\x18\xa2Q \x01(\bR\vreplaceLive\x12\x15\n" +
+	"\x05lacks\x18\xa3Q \x01(\tR\x05lacks\x12\x1a\n" +
+	"\bended_by\x18\xa4Q \x01(\tR\aendedBy\x12\x16\n" +
 	"\x06commit\x18\t \x01(\tR\x06commit\x12\x12\n" +
 	"\x04from\x18\n" +
 	" \x01(\tR\x04from\x12\x14\n" +
@@ -10391,13 +10542,16 @@ const file_control_proto_rawDesc = "" +
 	"\arollout\x18\f \x01(\tR\arollout\x12\x18\n" +
 	"\afailure\x18\r \x01(\tR\afailure\x12\x1a\n" +
 	"\bcarriers\x18\x0e \x03(\tR\bcarriers\x12!\n" +
-	"\fsearch_after\x18\x0f \x01(\tR\vsearchAfter\"\xcc\x01\n" +
+	"\fsearch_after\x18\x0f \x01(\tR\vsearchAfter\"\x87\x02\n" +
 	"\fHotfixReport\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06hotfix\x18\x02 \x01(\tR\x06hotfix\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\tR\x04from\x12\x12\n" +
-	"\x04base\x18\x05 \x01(\tR\x04base\x12\x14\n" +
+	"\x04base\x18\x05 \x01(\tR\x04base\x12\x16\n" +
+	"\x06on_top\x18\xa0Q \x01(\bR\x05onTop\x12!\n" +
+	"\fbase_is_live\x18\xa1Q \x01(\bR\n" +
+	"baseIsLive\x12\x14\n" +
 	"\x05build\x18\x06 \x01(\tR\x05build\x12\x18\n" +
 	"\afailure\x18\a \x01(\tR\afailure\x12\x1a\n" +
 	"\bcarriers\x18\b \x03(\tR\bcarriers\"T\n" +
@@ -10630,7 +10784,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x9b\x13\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x9d\x13\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -10695,9 +10849,8 @@ const file_control_proto_rawDesc = "" +
 	"\adrained\x18\x84R \x01(\v2\x17.fleetwave.v1.SomeHostsR\adrained\x12?\n" +
 	"\x0eawaiting_drain\x18\x85R \x01(\v2\x17.fleetwave.v1.SomeHostsR\rawaitingDrain\x12A\n" +
 	"\x0fneeded_replicas\x18\x86R \x01(\v2\x17.fleetwave.v1.SomeHostsR\x0eneededReplicas\x12@\n" +
-	"\x0fdrain_waits_for\x18\x87R \x01(\v2\x17.fleetwave.v1.SomeHostsR\rdrainWaitsFor\x12\x17\n" +
-	"\x06hotfix\x18\xc9L \x01(\tR\x06hotfix\x12\x1c\n" +
-	"\thotfix_id\x18\xcaL \x01(\tR\bhotfixId\"\xc9\x03\n" +
+	"\x0fdrain_waits_for\x18\x87R \x01(\v2\x17.fleetwave.v1.SomeHostsR\rdrainWaitsFor\x127\n" +
+	"\bhotfixes\x18\xa0Q \x03(\v2\x1a.fleetwave.v1.HotfixStatusR\bhotfixes\"\xc9\x03\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -11051,7 +11204,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 127)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 128)
 var file_control_proto_goTypes = []any{
 	(Bottleneck)(0),                     // 0: fleetwave.v1.Bottleneck
 	(SteerRequest_Action)(0),            // 1: fleetwave.v1.SteerRequest.Action
@@ -11103,142 +11256,143 @@ var file_control_proto_goTypes = []any{
 	(*PinRequest)(nil),                  // 47: fleetwave.v1.PinRequest
 	(*UnpinRequest)(nil),                // 48: fleetwave.v1.UnpinRequest
 	(*HotfixRequest)(nil),               // 49: fleetwave.v1.HotfixRequest
-	(*Hotfix)(nil),                      // 50: fleetwave.v1.Hotfix
-	(*HotfixReport)(nil),                // 51: fleetwave.v1.HotfixReport
-	(*RebuildRequest)(nil),              // 52: fleetwave.v1.RebuildRequest
-	(*ListCommitsRequest)(nil),          // 53: fleetwave.v1.ListCommitsRequest
-	(*CommitTimes)(nil),                 // 54: fleetwave.v1.CommitTimes
-	(*ListCommitsResponse)(nil),         // 55: fleetwave.v1.ListCommitsResponse
-	(*ListCanaryRunsRequest)(nil),       // 56: fleetwave.v1.ListCanaryRunsRequest
-	(*ListCanaryRunsResponse)(nil),      // 57: fleetwave.v1.ListCanaryRunsResponse
-	(*ListHostsRequest)(nil),            // 58: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 59: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 60: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 61: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 62: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 63: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 64: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 65: fleetwave.v1.CreateTokenResponse
-	(*FinishUpgradeRequest)(nil),        // 66: fleetwave.v1.FinishUpgradeRequest
-	(*SetLimitsRequest)(nil),            // 67: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 68: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 69: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 70: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 71: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 72: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 73: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 74: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 75: fleetwave.v1.KeysRequest
-	(*HandOverRequest)(nil),             // 76: fleetwave.v1.HandOverRequest
-	(*BackupRequest)(nil),               // 77: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 78: fleetwave.v1.BackupPart
-	(*SetRecoveryKeyRequest)(nil),       // 79: fleetwave.v1.SetRecoveryKeyRequest
-	(*KeepRequest)(nil),                 // 80: fleetwave.v1.KeepRequest
-	(*RestoreResponse)(nil),             // 81: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 82: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 83: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 84: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 85: fleetwave.v1.ServiceStatus
-	(*ServiceHealth)(nil),               // 86: fleetwave.v1.ServiceHealth
-	(*KeptPrograms)(nil),                // 87: fleetwave.v1.KeptPrograms
-	(*OldPrograms)(nil),                 // 88: fleetwave.v1.OldPrograms
-	(*SomeHosts)(nil),                   // 89: fleetwave.v1.SomeHosts
-	(*Absentees)(nil),                   // 90: fleetwave.v1.Absentees
-	(*Stragglers)(nil),                  // 91: fleetwave.v1.Stragglers
-	(*StageStatus)(nil),                 // 92: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 93: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 94: fleetwave.v1.CanaryStatus
-	(*Shortage)(nil),                    // 95: fleetwave.v1.Shortage
-	(*OverdueHosts)(nil),                // 96: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 97: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 98: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 99: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 100: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 101: fleetwave.v1.EnrolRequest
-	(*IntroduceRequest)(nil),            // 102: fleetwave.v1.IntroduceRequest
-	(*IntroduceResponse)(nil),           // 103: fleetwave.v1.IntroduceResponse
-	(*RenewRequest)(nil),                // 104: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 105: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 106: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 107: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 108: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 109: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 110: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 111: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 112: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 113: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 114: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 115: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 116: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 117: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 118: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 119: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 120: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 121: fleetwave.v1.DescribeResponse.StoresBehindEntry
-	nil,                                 // 122: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 123: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 124: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 125: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 126: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 127: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 128: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 129: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 130: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 131: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 132: fleetwave.v1.Stamp
-	(*Release)(nil),                     // 133: fleetwave.v1.Release
-	(*Selector)(nil),                    // 134: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 135: fleetwave.v1.Stage
-	(*Tree)(nil),                        // 136: fleetwave.v1.Tree
-	(*Signed)(nil),                      // 137: fleetwave.v1.Signed
-	(*Node)(nil),                        // 138: fleetwave.v1.Node
-	(*Policy)(nil),                      // 139: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 140: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 141: fleetwave.v1.Commit
-	(CommitState_Reason)(0),             // 142: fleetwave.v1.CommitState.Reason
-	(*CanaryRun)(nil),                   // 143: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 144: fleetwave.v1.Role
-	(*Limits)(nil),                      // 145: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 146: fleetwave.v1.Incident
-	(*PinStatus)(nil),                   // 147: fleetwave.v1.PinStatus
-	(*Proposal)(nil),                    // 148: fleetwave.v1.Proposal
-	(*ListEndpointsRequest)(nil),        // 149: fleetwave.v1.ListEndpointsRequest
-	(*SetAccessRequest)(nil),            // 150: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 151: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 152: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 153: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 154: fleetwave.v1.Build
-	(*ListEndpointsResponse)(nil),       // 155: fleetwave.v1.ListEndpointsResponse
-	(*GetAccessResponse)(nil),           // 156: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 157: fleetwave.v1.ListProvidersResponse
+	(*HotfixStatus)(nil),                // 50: fleetwave.v1.HotfixStatus
+	(*Hotfix)(nil),                      // 51: fleetwave.v1.Hotfix
+	(*HotfixReport)(nil),                // 52: fleetwave.v1.HotfixReport
+	(*RebuildRequest)(nil),              // 53: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 54: fleetwave.v1.ListCommitsRequest
+	(*CommitTimes)(nil),                 // 55: fleetwave.v1.CommitTimes
+	(*ListCommitsResponse)(nil),         // 56: fleetwave.v1.ListCommitsResponse
+	(*ListCanaryRunsRequest)(nil),       // 57: fleetwave.v1.ListCanaryRunsRequest
+	(*ListCanaryRunsResponse)(nil),      // 58: fleetwave.v1.ListCanaryRunsResponse
+	(*ListHostsRequest)(nil),            // 59: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 60: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 61: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 62: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 63: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 64: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 65: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 66: fleetwave.v1.CreateTokenResponse
+	(*FinishUpgradeRequest)(nil),        // 67: fleetwave.v1.FinishUpgradeRequest
+	(*SetLimitsRequest)(nil),            // 68: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 69: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 70: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 71: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 72: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 73: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 74: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 75: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 76: fleetwave.v1.KeysRequest
+	(*HandOverRequest)(nil),             // 77: fleetwave.v1.HandOverRequest
+	(*BackupRequest)(nil),               // 78: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 79: fleetwave.v1.BackupPart
+	(*SetRecoveryKeyRequest)(nil),       // 80: fleetwave.v1.SetRecoveryKeyRequest
+	(*KeepRequest)(nil),                 // 81: fleetwave.v1.KeepRequest
+	(*RestoreResponse)(nil),             // 82: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 83: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 84: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 85: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 86: fleetwave.v1.ServiceStatus
+	(*ServiceHealth)(nil),               // 87: fleetwave.v1.ServiceHealth
+	(*KeptPrograms)(nil),                // 88: fleetwave.v1.KeptPrograms
+	(*OldPrograms)(nil),                 // 89: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 90: fleetwave.v1.SomeHosts
+	(*Absentees)(nil),                   // 91: fleetwave.v1.Absentees
+	(*Stragglers)(nil),                  // 92: fleetwave.v1.Stragglers
+	(*StageStatus)(nil),                 // 93: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 94: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 95: fleetwave.v1.CanaryStatus
+	(*Shortage)(nil),                    // 96: fleetwave.v1.Shortage
+	(*OverdueHosts)(nil),                // 97: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 98: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 99: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 100: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 101: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 102: fleetwave.v1.EnrolRequest
+	(*IntroduceRequest)(nil),            // 103: fleetwave.v1.IntroduceRequest
+	(*IntroduceResponse)(nil),           // 104: fleetwave.v1.IntroduceResponse
+	(*RenewRequest)(nil),                // 105: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 106: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 107: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 108: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 109: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 110: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 111: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 112: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 113: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 114: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 115: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 116: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 117: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 118: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 119: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 120: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 121: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 122: fleetwave.v1.DescribeResponse.StoresBehindEntry
+	nil,                                 // 123: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 124: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 125: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 126: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 127: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 128: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 129: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 130: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 131: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 132: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 133: fleetwave.v1.Stamp
+	(*Release)(nil),                     // 134: fleetwave.v1.Release
+	(*Selector)(nil),                    // 135: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 136: fleetwave.v1.Stage
+	(*Tree)(nil),                        // 137: fleetwave.v1.Tree
+	(*Signed)(nil),                      // 138: fleetwave.v1.Signed
+	(*Node)(nil),                        // 139: fleetwave.v1.Node
+	(*Policy)(nil),                      // 140: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 141: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 142: fleetwave.v1.Commit
+	(CommitState_Reason)(0),             // 143: fleetwave.v1.CommitState.Reason
+	(*CanaryRun)(nil),                   // 144: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 145: fleetwave.v1.Role
+	(*Limits)(nil),                      // 146: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 147: fleetwave.v1.Incident
+	(*PinStatus)(nil),                   // 148: fleetwave.v1.PinStatus
+	(*Proposal)(nil),                    // 149: fleetwave.v1.Proposal
+	(*ListEndpointsRequest)(nil),        // 150: fleetwave.v1.ListEndpointsRequest
+	(*SetAccessRequest)(nil),            // 151: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 152: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 153: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 154: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 155: fleetwave.v1.Build
+	(*ListEndpointsResponse)(nil),       // 156: fleetwave.v1.ListEndpointsResponse
+	(*GetAccessResponse)(nil),           // 157: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 158: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	131, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	132, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	22,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	22,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	132, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	133, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	11,  // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	119, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	131, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	120, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	132, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	21,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	22,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	92,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	93,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	20,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	112, // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
-	133, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	50,  // 13: fleetwave.v1.GetServiceResponse.hotfixes:type_name -> fleetwave.v1.Hotfix
-	50,  // 14: fleetwave.v1.GetServiceResponse.hotfix_for_builders:type_name -> fleetwave.v1.Hotfix
-	134, // 15: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	133, // 16: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	133, // 17: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	133, // 18: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	135, // 19: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	113, // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
+	134, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	51,  // 13: fleetwave.v1.GetServiceResponse.hotfixes:type_name -> fleetwave.v1.Hotfix
+	51,  // 14: fleetwave.v1.GetServiceResponse.hotfix_for_builders:type_name -> fleetwave.v1.Hotfix
+	135, // 15: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	134, // 16: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	134, // 17: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	134, // 18: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	136, // 19: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	19,  // 20: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	136, // 21: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
-	137, // 22: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	138, // 23: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	139, // 24: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	140, // 25: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	137, // 21: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
+	138, // 22: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	139, // 23: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	140, // 24: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	141, // 25: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	38,  // 26: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
 	41,  // 27: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
 	39,  // 28: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
@@ -11246,255 +11400,256 @@ var file_control_proto_depIdxs = []int32{
 	40,  // 30: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	37,  // 31: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
 	1,   // 32: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	141, // 33: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	142, // 33: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	43,  // 34: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	141, // 35: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	142, // 35: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	44,  // 36: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	89,  // 37: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	89,  // 38: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	142, // 39: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
-	95,  // 40: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
-	134, // 41: fleetwave.v1.PinRequest.hosts:type_name -> fleetwave.v1.Selector
-	134, // 42: fleetwave.v1.UnpinRequest.hosts:type_name -> fleetwave.v1.Selector
-	132, // 43: fleetwave.v1.Hotfix.ordered:type_name -> fleetwave.v1.Stamp
-	141, // 44: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	54,  // 45: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	143, // 46: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	134, // 47: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	60,  // 48: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	138, // 49: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	61,  // 50: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	90,  // 37: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	90,  // 38: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
+	143, // 39: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
+	96,  // 40: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
+	135, // 41: fleetwave.v1.PinRequest.hosts:type_name -> fleetwave.v1.Selector
+	135, // 42: fleetwave.v1.UnpinRequest.hosts:type_name -> fleetwave.v1.Selector
+	133, // 43: fleetwave.v1.Hotfix.ordered:type_name -> fleetwave.v1.Stamp
+	142, // 44: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	55,  // 45: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	144, // 46: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	135, // 47: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	61,  // 48: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	139, // 49: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	62,  // 50: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	2,   // 51: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	120, // 52: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	134, // 53: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
-	144, // 54: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	134, // 55: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	145, // 56: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	70,  // 57: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	132, // 58: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	138, // 59: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	121, // 60: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	122, // 61: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	123, // 62: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	124, // 63: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	125, // 64: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	126, // 65: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	121, // 52: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	135, // 53: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
+	145, // 54: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	135, // 55: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	146, // 56: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	71,  // 57: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	133, // 58: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	139, // 59: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	122, // 60: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	123, // 61: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	124, // 62: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	125, // 63: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	126, // 64: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	127, // 65: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
 	3,   // 66: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	138, // 67: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	137, // 68: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	85,  // 69: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	132, // 70: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	140, // 71: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	97,  // 72: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	98,  // 73: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	100, // 74: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	139, // 67: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	138, // 68: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	86,  // 69: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	133, // 70: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	141, // 71: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	98,  // 72: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	99,  // 73: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	101, // 74: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
 	22,  // 75: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	96,  // 76: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	94,  // 77: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	141, // 78: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	141, // 79: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	146, // 80: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	92,  // 81: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	86,  // 82: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	89,  // 83: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	89,  // 84: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	89,  // 85: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	89,  // 86: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	141, // 87: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	95,  // 88: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
-	90,  // 89: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
-	91,  // 90: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
-	147, // 91: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
-	89,  // 92: fleetwave.v1.ServiceStatus.drained:type_name -> fleetwave.v1.SomeHosts
-	89,  // 93: fleetwave.v1.ServiceStatus.awaiting_drain:type_name -> fleetwave.v1.SomeHosts
-	89,  // 94: fleetwave.v1.ServiceStatus.needed_replicas:type_name -> fleetwave.v1.SomeHosts
-	89,  // 95: fleetwave.v1.ServiceStatus.drain_waits_for:type_name -> fleetwave.v1.SomeHosts
-	89,  // 96: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	89,  // 97: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	89,  // 98: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	88,  // 99: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	87,  // 100: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	89,  // 101: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	89,  // 102: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	89,  // 103: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	89,  // 104: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	89,  // 105: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	89,  // 106: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	134, // 107: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
-	89,  // 108: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
-	0,   // 109: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
-	93,  // 110: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	132, // 111: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	143, // 112: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	97,  // 113: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	100, // 114: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	99,  // 115: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	97,  // 116: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	0,   // 117: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
-	138, // 118: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	137, // 119: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	141, // 120: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	127, // 121: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	128, // 122: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	129, // 123: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	130, // 124: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	131, // 125: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	141, // 126: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	112, // 127: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	112, // 128: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	136, // 129: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	109, // 130: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	131, // 131: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	112, // 132: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	148, // 133: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	148, // 134: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	110, // 135: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	110, // 136: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	5,   // 137: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	17,  // 138: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	18,  // 139: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	23,  // 140: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	17,  // 141: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 142: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	9,   // 143: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	12,  // 144: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	14,  // 145: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	25,  // 146: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	28,  // 147: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
-	30,  // 148: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	31,  // 149: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	32,  // 150: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	33,  // 151: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	35,  // 152: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
-	38,  // 153: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	40,  // 154: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	41,  // 155: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	39,  // 156: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	42,  // 157: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	53,  // 158: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	56,  // 159: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	52,  // 160: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	46,  // 161: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 162: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 163: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
-	47,  // 164: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
-	48,  // 165: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
-	49,  // 166: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
-	45,  // 167: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	58,  // 168: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	149, // 169: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
-	62,  // 170: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	64,  // 171: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	63,  // 172: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	150, // 173: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	151, // 174: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	67,  // 175: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	66,  // 176: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
-	68,  // 177: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	7,   // 178: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	74,  // 179: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	76,  // 180: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
-	77,  // 181: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	75,  // 182: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	75,  // 183: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	79,  // 184: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
-	71,  // 185: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	73,  // 186: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	78,  // 187: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	80,  // 188: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	82,  // 189: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	83,  // 190: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	83,  // 191: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	101, // 192: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	152, // 193: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	153, // 194: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	104, // 195: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	107, // 196: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	15,  // 197: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	106, // 198: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	102, // 199: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	108, // 200: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	109, // 201: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	116, // 202: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	118, // 203: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	113, // 204: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	115, // 205: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	51,  // 206: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
-	6,   // 207: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	4,   // 208: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	19,  // 209: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	24,  // 210: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	4,   // 211: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	4,   // 212: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	10,  // 213: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	13,  // 214: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	4,   // 215: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	26,  // 216: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	29,  // 217: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
-	154, // 218: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	140, // 219: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	140, // 220: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	34,  // 221: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	36,  // 222: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	140, // 223: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	4,   // 224: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	140, // 225: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	140, // 226: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	43,  // 227: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	55,  // 228: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	57,  // 229: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	4,   // 230: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	4,   // 231: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	4,   // 232: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	4,   // 233: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	4,   // 234: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
-	4,   // 235: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
-	4,   // 236: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
-	4,   // 237: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	59,  // 238: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	155, // 239: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
-	138, // 240: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	65,  // 241: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	4,   // 242: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	4,   // 243: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	156, // 244: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	4,   // 245: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	4,   // 246: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
-	69,  // 247: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	8,   // 248: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	4,   // 249: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	4,   // 250: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
-	78,  // 251: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	4,   // 252: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	4,   // 253: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	4,   // 254: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
-	72,  // 255: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	4,   // 256: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	81,  // 257: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	19,  // 258: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	4,   // 259: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	84,  // 260: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	84,  // 261: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	105, // 262: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	157, // 263: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	105, // 264: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	105, // 265: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	137, // 266: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	16,  // 267: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	4,   // 268: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	103, // 269: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	4,   // 270: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	111, // 271: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	117, // 272: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	4,   // 273: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	114, // 274: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	4,   // 275: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	4,   // 276: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
-	207, // [207:277] is the sub-list for method output_type
-	137, // [137:207] is the sub-list for method input_type
-	137, // [137:137] is the sub-list for extension type_name
-	137, // [137:137] is the sub-list for extension extendee
-	0,   // [0:137] is the sub-list for field type_name
+	97,  // 76: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	95,  // 77: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	142, // 78: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	142, // 79: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	147, // 80: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	93,  // 81: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	87,  // 82: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	90,  // 83: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	90,  // 84: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	90,  // 85: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	90,  // 86: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	142, // 87: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	96,  // 88: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
+	91,  // 89: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
+	92,  // 90: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
+	148, // 91: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
+	90,  // 92: fleetwave.v1.ServiceStatus.drained:type_name -> fleetwave.v1.SomeHosts
+	90,  // 93: fleetwave.v1.ServiceStatus.awaiting_drain:type_name -> fleetwave.v1.SomeHosts
+	90,  // 94: fleetwave.v1.ServiceStatus.needed_replicas:type_name -> fleetwave.v1.SomeHosts
+	90,  // 95: fleetwave.v1.ServiceStatus.drain_waits_for:type_name -> fleetwave.v1.SomeHosts
+	50,  // 96: fleetwave.v1.ServiceStatus.hotfixes:type_name -> fleetwave.v1.HotfixStatus
+	90,  // 97: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	90,  // 98: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	90,  // 99: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	89,  // 100: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	88,  // 101: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	90,  // 102: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	90,  // 103: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	90,  // 104: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	90,  // 105: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	90,  // 106: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	90,  // 107: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	135, // 108: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
+	90,  // 109: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
+	0,   // 110: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
+	94,  // 111: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	133, // 112: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	144, // 113: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	98,  // 114: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	101, // 115: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	100, // 116: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	98,  // 117: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	0,   // 118: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
+	139, // 119: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	138, // 120: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	142, // 121: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	128, // 122: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	129, // 123: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	130, // 124: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	131, // 125: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	132, // 126: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	142, // 127: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	113, // 128: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	113, // 129: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	137, // 130: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	110, // 131: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	132, // 132: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	113, // 133: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	149, // 134: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	149, // 135: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	111, // 136: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	111, // 137: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	5,   // 138: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	17,  // 139: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	18,  // 140: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	23,  // 141: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	17,  // 142: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 143: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	9,   // 144: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	12,  // 145: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	14,  // 146: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	25,  // 147: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	28,  // 148: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
+	30,  // 149: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	31,  // 150: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	32,  // 151: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	33,  // 152: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	35,  // 153: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
+	38,  // 154: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	40,  // 155: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	41,  // 156: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	39,  // 157: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	42,  // 158: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	54,  // 159: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	57,  // 160: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	53,  // 161: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	46,  // 162: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 163: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 164: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	47,  // 165: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
+	48,  // 166: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
+	49,  // 167: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
+	45,  // 168: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	59,  // 169: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	150, // 170: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
+	63,  // 171: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	65,  // 172: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	64,  // 173: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	151, // 174: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	152, // 175: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	68,  // 176: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	67,  // 177: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
+	69,  // 178: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	7,   // 179: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	75,  // 180: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	77,  // 181: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
+	78,  // 182: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	76,  // 183: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	76,  // 184: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	80,  // 185: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
+	72,  // 186: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	74,  // 187: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	79,  // 188: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	81,  // 189: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	83,  // 190: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	84,  // 191: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	84,  // 192: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	102, // 193: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	153, // 194: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	154, // 195: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	105, // 196: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	108, // 197: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	15,  // 198: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	107, // 199: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	103, // 200: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	109, // 201: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	110, // 202: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	117, // 203: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	119, // 204: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	114, // 205: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	116, // 206: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	52,  // 207: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
+	6,   // 208: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	4,   // 209: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	19,  // 210: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	24,  // 211: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	4,   // 212: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	4,   // 213: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	10,  // 214: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	13,  // 215: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	4,   // 216: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	26,  // 217: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	29,  // 218: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
+	155, // 219: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	141, // 220: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	141, // 221: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	34,  // 222: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	36,  // 223: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	141, // 224: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	4,   // 225: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	141, // 226: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	141, // 227: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	43,  // 228: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	56,  // 229: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	58,  // 230: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	4,   // 231: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	4,   // 232: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	4,   // 233: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	4,   // 234: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	4,   // 235: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
+	4,   // 236: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
+	4,   // 237: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
+	4,   // 238: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	60,  // 239: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	156, // 240: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
+	139, // 241: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	66,  // 242: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	4,   // 243: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	4,   // 244: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	157, // 245: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	4,   // 246: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	4,   // 247: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
+	70,  // 248: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	8,   // 249: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	4,   // 250: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	4,   // 251: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
+	79,  // 252: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	4,   // 253: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	4,   // 254: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	4,   // 255: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
+	73,  // 256: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	4,   // 257: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	82,  // 258: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	19,  // 259: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	4,   // 260: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	85,  // 261: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	85,  // 262: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	106, // 263: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	158, // 264: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	106, // 265: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	106, // 266: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	138, // 267: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	16,  // 268: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	4,   // 269: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	104, // 270: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	4,   // 271: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	112, // 272: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	118, // 273: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	4,   // 274: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	115, // 275: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	4,   // 276: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	4,   // 277: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
+	208, // [208:278] is the sub-list for method output_type
+	138, // [138:208] is the sub-list for method input_type
+	138, // [138:138] is the sub-list for extension type_name
+	138, // [138:138] is the sub-list for extension extendee
+	0,   // [0:138] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -11515,14 +11670,14 @@ func file_control_proto_init() {
 		(*FindTargetRequest_Thaw)(nil),
 		(*FindTargetRequest_LiftBar)(nil),
 	}
-	file_control_proto_msgTypes[105].OneofWrappers = []any{}
+	file_control_proto_msgTypes[106].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   127,
+			NumMessages:   128,
 			NumExtensions: 0,
 			NumServices:   4,
 		},
